@@ -56,7 +56,11 @@ Up to 0.7.0 a room deleted every remote receipt beyond its newest 1,000. So a de
 Now only those of non-members go, and a member's beyond 200 threads. The rest are bounded by the room's members, and count as its floor.
 A row in the same table marks how far the trimming has got, so each receipt is looked at once. Every receipt of a flood now reaches the table, at the cost in the second row above.
 
-A sync brings a room's newest 20,000, and its token has a cursor for the rest, beside the one for state. A first sync still brings 200, as the rest of a large room's would be for events that the device does not have.
+A sync brings a room's newest 5,000, and its token has a cursor for the rest, beside the one for state.
+
+A first sync at first kept its bound of 200, on the guess that the rest were for events that the device does not have. That was wrong: 250 members can read one message, and a device pages back.
+It now gets them all, as from Synapse, at about 100 bytes each. Sending only those on the reply's events lost, as it needs the same scan, and a page of `/messages` cannot bring the others.
+The page was 20,000 while only devices that were far behind got one.
 
 ## With no space to wait
 

@@ -14,7 +14,7 @@ from cairn.rooms.sync import catch_up
 from cairn.rooms.views.news import View, Viewer
 from cairn.rooms.views.sight import Sight
 from cairn.rooms.views.updates import Receipt
-from tests.rooms.room_rig import ADA, Branch, new_room, receive
+from tests.rooms.room_rig import ADA, Branch, new_room, receive, say
 
 USERS = [f"@guest{number}:other.test" for number in range(8)]
 
@@ -142,8 +142,9 @@ def test_a_room_keeps_every_members_receipt_and_bounds_the_rest(on_shard):
     on_shard(hear, check, check)
 
 
+@pytest.mark.parametrize("is_first", [False, True])
 @pytest.mark.parametrize("seed", range(5))
-def test_syncs_go_on_until_they_have_brought_every_receipt(on_shard, monkeypatch, seed):
+def test_syncs_go_on_until_they_have_brought_every_receipt(on_shard, monkeypatch, seed, is_first):
     monkeypatch.setattr(receipts, "MAX_IN_REPLY", 2)
     monkeypatch.setattr(receipts, "TRIM_AFTER", 4)
     chance, newest, got = random.Random(seed), {}, {}
@@ -158,7 +159,7 @@ def test_syncs_go_on_until_they_have_brought_every_receipt(on_shard, monkeypatch
         room = new_room(shard)
         receive(room, *map(Branch(room).member, USERS))
         want = catch_up.Want(room.room_id, Sight(room, Viewer(ADA)).standing.position)
-        since = shard.position
+        since = None if is_first else shard.position
         hear(USERS[:3])
         hear(USERS[3:])
         for turn in range(20):
@@ -176,3 +177,19 @@ def test_syncs_go_on_until_they_have_brought_every_receipt(on_shard, monkeypatch
         assert (got, want.unlisted) == (newest, None)
 
     on_shard(scenario)
+
+
+def test_a_first_sync_has_the_receipt_of_each_of_hundreds_of_readers(on_shard):
+    def story(shard):
+        room = new_room(shard)
+        receive(room, *map(Branch(room).member, users))
+        said = say(room).event.event_id
+        heard = [Receipt(0, user_id, "m.read", "", said, 1) for user_id in users]
+        receipts.receive_receipts(shard, {room.room_id: heard})
+        want = catch_up.Want(room.room_id, Sight(room, Viewer(ADA)).standing.position)
+        question = catch_up.Question(Viewer(ADA), [View(1)], [want], None)
+        [news] = catch_up.catch_up(shard, 0, question).joined
+        assert [each.user_id for each in news.receipts] == users
+
+    users = [f"@u{n}:other.test" for n in range(250)]
+    on_shard(story)

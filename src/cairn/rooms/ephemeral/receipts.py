@@ -35,8 +35,7 @@ from cairn.rooms.views.updates import MAIN_THREAD, ROOM, Receipt
 from cairn.runtime.clock import now_ms
 
 PUBLIC_RECEIPT = "m.read"
-MAX_IN_SNAPSHOT = 200
-MAX_IN_REPLY = 20_000
+MAX_IN_REPLY = 5000
 MAX_KEPT = 1000
 """A room's newest are kept whoever sent them, and older ones only if a member did."""
 TRIM_AFTER = 250
@@ -100,24 +99,22 @@ class _Growth:
 
 
 def receipts_for(
-    room: Room, viewer: Viewer, since: int | None, owed: Unlisted | None = None
+    room: Room, viewer: Viewer, since: int, owed: Unlisted | None = None
 ) -> tuple[list[Receipt], Unlisted | None]:
     """The newest after `since`, all of the viewer's own, the next that are owed, and what is left.
 
     They may be later than the reader's new token, and then come again. One that was within it may
     have been replaced since, and the reader is owed one of the two.
     """
-    limit = MAX_IN_SNAPSHOT if since is None else MAX_IN_REPLY
-    found, left = receipts_after(room, since or 0, limit), None
-    if len(found) == limit:
-        if since is not None:
-            left = Unlisted(receipts_after=since, receipts_through=found[0].position)
+    found, left = receipts_after(room, since, MAX_IN_REPLY), None
+    if len(found) == MAX_IN_REPLY:
+        left = Unlisted(receipts_after=since, receipts_through=found[0].position)
         own = own_receipts(room, viewer.user_id)
-        found = [r for r in own if (since or 0) < r.position < found[0].position] + found
+        found = [r for r in own if since < r.position < found[0].position] + found
     if sum(each.user_id == viewer.user_id for each in found) >= MAX_PER_USER:
         newer = set(map(_subject, found))
         for each in older_receipts.of_user(room, viewer.user_id):
-            if each.position > (since or 0) and _subject(each) not in newer:
+            if each.position > since and _subject(each) not in newer:
                 found.append(each)
             room.shard.pause()
     if owed and owed.receipts_through:

@@ -248,9 +248,11 @@ def _joined(
     # One who gets the room whole may have had it before, and been told of typists.
     if (typing := room.shard.local(Typists).since(room.room_id, known_to)) is not None:
         news.typing = [user_id for user_id in typing if user_id not in viewer.ignored]
-    news.receipts, rest = receipts_for(room, viewer, since, owed_receipts)
-    if rest and question.views[want.view].ephemeral.allows_type("m.receipt"):
-        news.unlisted = rest.plus(news.unlisted)
+    wants_receipts = question.views[want.view].ephemeral.allows_type("m.receipt")
+    if wants_receipts or since is not None:  # The reader's own also bring new counts.
+        news.receipts, rest = receipts_for(room, viewer, since or 0, owed_receipts)
+        if rest and wants_receipts:
+            news.unlisted = rest.plus(news.unlisted)
     news.devices = _devices(sight, question, want, through)
     news.presence = presence_in(room.shard, room.room_id, known_to)
     has_news = news.prev_batch or news.receipts or news.devices or news.presence or news.unlisted
