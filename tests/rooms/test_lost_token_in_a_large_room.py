@@ -30,16 +30,17 @@ def low_bounds(monkeypatch):
     monkeypatch.setattr(unlisted, "PAGE_CHANGES", 4)
 
 
-def replies(room, view, since, **lost):
+def replies(room, view, since, has_left=False, **lost):
     """The state events of each, from a first question until nothing is unlisted."""
-    want = Want(room.room_id, standing_of(room, ADA).position, **lost)
+    want = Want(room.room_id, standing_of(room, ADA).position, has_left, **lost)
     while True:
         answer = catch_up(room.shard, 0, Question(Viewer(ADA), [view], [want], since, era=ANY_ERA))
-        [news] = answer.joined
+        [news] = answer.joined + answer.left
         yield [orjson.loads(each) for each in (*news.state, *news.members.values())]
         if news.unlisted is None:
             return
-        want, since = Want(want.room_id, want.moved_at, unlisted=news.unlisted), answer.position
+        want = Want(want.room_id, want.moved_at, has_left, unlisted=news.unlisted)
+        since = answer.position
 
 
 def members_in(*pages):
@@ -47,8 +48,16 @@ def members_in(*pages):
     return {each["state_key"]: each["content"]["membership"] for each in members}
 
 
-def after_losing(room, former):
-    return list(replies(room, LAZY, 0, is_new=True, owed=Owed(0, UNKNOWN), former=former))
+def after_losing(room, former, has_left=False):
+    owed = Owed(0, UNKNOWN)
+    return list(replies(room, LAZY, 0, has_left, is_new=True, owed=owed, former=former))
+
+
+def restore_now(room):
+    """From a backup that has all of the room so far."""
+    room.head.received_s += 100
+    backup_ms = (room.head.received_s - 1) * 1000
+    RESTORES.put(room.shard, backup_ms + 1, value=Restore(backup_ms, backup_ms + 1))
 
 
 def first_half(shard):
@@ -103,23 +112,37 @@ def test_synapses_token_is_such_a_place(on_shard, token, expected):
 
 
 @pytest.mark.parametrize(
-    ("most", "is_encrypted", "expected"),
-    [(10, False, CHANGED), (10, True, EVERYONE), (50, False, EVERYONE)],
-    ids=["huge", "encrypted", "large"],
+    ("most", "is_encrypted"), [(10, False), (10, True), (50, False)], ids=["huge", "e2e", "large"]
 )
-def test_after_a_restore_only_a_huge_room_starts_at_the_backup(
-    on_shard, monkeypatch, most, is_encrypted, expected
+def test_after_a_restore_only_a_token_from_the_lost_future_gets_everyone(
+    on_shard, monkeypatch, most, is_encrypted
 ):
     def work(shard):
         with (room := first_half(shard)).writing():
             room.send(ADA, "m.room.encryption" if is_encrypted else "other", {}, "")
-        room.head.received_s += 100
-        backup_ms = (room.head.received_s - 1) * 1000
-        RESTORES.put(shard, backup_ms + 1, value=Restore(backup_ms, backup_ms + 1))
+        backed_up = Former(shard.position, era_of(shard))
+        restore_now(room)
         second_half(room)
-        assert members_in(*after_losing(room, Former(shard.position, LOST_ERA))) == expected
+        pages = after_losing(room, Former(shard.position, LOST_ERA))
+        assert members_in(*pages) == EVERYONE
+        assert max(len(members_in(page)) for page in pages) < len(EVERYONE) or most > len(EVERYONE)
+        if most < len(EVERYONE):
+            assert members_in(*after_losing(room, backed_up)) == CHANGED
 
     monkeypatch.setattr(state_news, "MAX_EAGER_MEMBERS", most)
+    on_shard(work)
+
+
+def test_so_does_a_room_that_has_been_left_since(on_shard):
+    def work(shard):
+        room, former = first_half(shard), Former(shard.position + 1, LOST_ERA)
+        restore_now(room)
+        second_half(room)
+        with room.writing():
+            room.send(ADA, MEMBER, {"membership": "leave"}, ADA)
+        pages = after_losing(room, former, has_left=True)
+        assert members_in(*pages).keys() >= set(USERS)
+
     on_shard(work)
 
 

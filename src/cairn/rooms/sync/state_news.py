@@ -164,8 +164,8 @@ class StateNews:
 
     def _make_up_for(self, other: Held, changes: dict[StateKey, int]) -> None:
         if self._farewell:
-            # A lost token is sent every room that its user has ever left, mostly long before.
-            self._owe_members(other.version or self._state)
+            # A token with no place is sent every room that its user has ever left.
+            self._owe_members(EMPTY_STATE if other.may_be_lost else other.version or self._state)
         elif other.may_be_lost:
             unset = (key for key in CLEARABLE_KEYS if not self._room.state_number(key, self._state))
             changes |= dict.fromkeys(unset, 0)
@@ -188,10 +188,8 @@ class StateNews:
             self._crowd.difference_update(changes.values())
             return changes
         if tells_members := is_lazy and view.keys is None and self._wants_all_members():
-            # Only all members undo what a lost future changed. A huge room has too many for that.
-            is_whole = other.may_be_lost and (is_encrypted or self._members <= MAX_EAGER_MEMBERS)
-            self._owe_members(start := EMPTY_STATE if is_whole else other.version)
-            if self._state - start > unlisted.PAGE_CHANGES:
+            self._owe_members(other.version)
+            if self._state - other.version > unlisted.PAGE_CHANGES:
                 numbers = self._member_numbers(self._state)
                 self._crowd.update(heapq.nlargest(MAX_LAZY_MEMBER_CHANGES, numbers))
         removals = self._removals(with_members=tells_members or not is_lazy)

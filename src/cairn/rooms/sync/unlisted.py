@@ -5,14 +5,12 @@ which it has at the end of the reply. A change after the walk began comes in the
 """
 
 from bisect import bisect_right
-from collections.abc import Callable, Iterator
-from operator import attrgetter
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
-from cairn.cluster.restores import RESTORES
 from cairn.cluster.shard.eras import Eras
 from cairn.protocol.names import MEMBER, StateKey
 from cairn.rooms.history.cursors import last_imported_before
@@ -39,7 +37,7 @@ class Held(NamedTuple):
     version: StateVersion = EMPTY_STATE
     """It has had every change up to this one."""
     may_be_lost: bool = False
-    """It may also have changes from a future that was rolled back."""
+    """It may have any key from a future that was rolled back, so no version counts."""
     is_exact: bool = False
     """It has that version and no later change."""
 
@@ -72,24 +70,20 @@ def held_at(room: Room, former: Former | None) -> Held:
     if former.imported and not former.position:
         number = last_imported_before(room, former.imported)
         return Held(room.current if number is None else room.events.current_at(number) or 0)
-    named = version_by(room, former.position)
-    kept = room.shard.local(Eras).surviving(former.era, former.position)
-    if kept == former.position:
-        return Held(named or room.current)  # A device has nothing of a room that came later.
-    # The token does not say which restore lost it, so the earliest counts.
-    backup_ms = min((each.backup_ms for _, each in RESTORES.under(room.shard)), default=0)
-    backed_up = _version_by(room, attrgetter("received_s"), backup_ms // 1000 - 1)
-    return Held(max(version_by(room, kept), min(named, backed_up)), may_be_lost=True)
+    if is_lost(room, former):
+        return Held(may_be_lost=True)
+    # A device has nothing of a room that came later.
+    return Held(version_by(room, former.position) or room.current)
 
 
 def version_by(room: Room, position: int) -> StateVersion:
     """What was current at a position, or past the anchor horizon a version before that. Pauses."""
     exact = room.state_at(position)
-    return _version_by(room, attrgetter("position"), position) if exact is None else exact
+    return _last_version_by(room, position) if exact is None else exact
 
 
-def _version_by(room: Room, measure: Callable[[Record], int], bound: int) -> StateVersion:
-    """That of the last state event within a bound. Those keep their records for good."""
+def _last_version_by(room: Room, position: int) -> StateVersion:
+    """That of the last state event up to a position. Those keep their records for good."""
 
     def next_record(number: int) -> Record | None:
         room.shard.pause()
@@ -97,7 +91,7 @@ def _version_by(room: Room, measure: Callable[[Record], int], bound: int) -> Sta
         return room.events.record(found[0]) if found else None
 
     def at(number: int) -> int:
-        return measure(record) if (record := next_record(number)) else bound + 1
+        return record.position if (record := next_record(number)) else position + 1
 
-    number = bisect_right(range(1, room.last_number + 1), bound, key=at)
+    number = bisect_right(range(1, room.last_number + 1), position, key=at)
     return record.current if number and (record := next_record(number)) else EMPTY_STATE
