@@ -20,7 +20,7 @@ from typing import Any
 
 from sim.servers.authority import Authority
 from sim.servers.cairn import Cairn, Node
-from sim.servers.processes import allocated_bytes, environment, wait_until
+from sim.servers.processes import allocated_bytes, environment
 
 NETWORK = "10.200.0"
 LOAD_ADDRESS = f"{NETWORK}.254"
@@ -214,7 +214,7 @@ class HostedCairn(Cairn):
         for host in self.hosts.values():
             host.build()
             self._up = self._install(host, self.data)
-        wait_until(self.is_ready, self._up, self.log, timeout_seconds)
+        self.wait_ready(timeout_seconds)
 
     def _install(self, host: Host, home: Path) -> subprocess.Popen[bytes]:
         shutil.copytree(home, host.disk, dirs_exist_ok=True)

@@ -25,6 +25,7 @@ from sim.servers.processes import (
     is_running,
     wait_until,
 )
+from sim.servers.watching import watch_status
 
 
 @dataclass(frozen=True, slots=True)
@@ -82,6 +83,8 @@ class Cairn(Homeserver):
         self.at_once = () if program else ("--at-once",)
         """For `cairn compact`. A release that lacks the option needs none."""
         self._program = program or Path(sys.executable).parent / "cairn"
+        self._can_watch = not program
+        """Another program may be a release that lacks `cairn status --watch`."""
         self._standby = standby
         self.cores = cores
         """Those that the nodes run on. With none, they share this process's."""
@@ -122,14 +125,18 @@ class Cairn(Homeserver):
         except ValueError:
             raise LaunchError(f"cairn status failed:\n{result.stdout}{result.stderr}") from None
 
-    def is_ready(self) -> bool:
+    def wait_ready(self, timeout_seconds: float = 120.0) -> None:
+        if not self._can_watch:
+            wait_until(self._is_ready, self._up, self.log, timeout_seconds)
+            return
+        with contextlib.closing(watch_status([self._program], self.data)) as reports:
+            wait_until(lambda: next(reports)["ready"], self._up, self.log, timeout_seconds)
+
+    def _is_ready(self) -> bool:
         try:
             return bool(self.status()["ready"])
         except LaunchError:
             return False
-
-    def wait_ready(self, timeout_seconds: float = 120.0) -> None:
-        wait_until(self.is_ready, self._up, self.log, timeout_seconds)
 
     def nodes(self) -> list[Node]:
         return [
@@ -175,12 +182,20 @@ class Cairn(Homeserver):
         command += ["--federation-port", str(self.federation_port)]
         for key, value in self.settings.items():
             command += ["--set", f"{key}={value}"]
+        earlier_bytes = self.log.stat().st_size if self.log.exists() else 0
         self._up = self.programs.start(self._pinned + command, self.log)
-        wait_until(self._has_started, self._up, self.log, timeout_seconds)
+        wait_until(
+            lambda: self.is_up(earlier_bytes) and (self._standby or answers(self.port)),
+            self._up,
+            self.log,
+            timeout_seconds,
+        )
 
-    def _has_started(self) -> bool:
+    def is_up(self, earlier_bytes: int = 0) -> bool:
+        """Whether `cairn up` has said so, which it does once `cairn status` would say "ready"."""
         self.programs.living()  # Remember the nodes now, in case `cairn up` dies before them.
-        return (self._standby or answers(self.port)) and self.is_ready()
+        said = self.log.read_bytes()[earlier_bytes:]
+        return b"Cairn is ready" in said or b"Standing by" in said
 
     def _signal(self, nodes: tuple[Node, ...], number: int) -> list[psutil.Process]:
         """Signal the nodes' groups, but only groups that hold a process of ours."""

@@ -53,18 +53,10 @@ class Programs:
 
     def living(self) -> list[psutil.Process]:
         """Every running process of the set, after looking for new descendants."""
-        children: dict[int, list[psutil.Process]] = {}
-        for pid in psutil.pids():
-            with contextlib.suppress(psutil.Error):
-                process = psutil.Process(pid)
-                children.setdefault(process.ppid(), []).append(process)
-        found = {process for process in self._cpu_seconds if is_running(process)}
-        waiting = list(found)
-        while waiting:
-            for child in children.pop(waiting.pop().pid, ()):
-                self._cpu_seconds.setdefault(child, 0.0)
-                found.add(child)
-                waiting.append(child)
+        known = [process for process in self._cpu_seconds if is_running(process)]
+        found = {*known, *descendants(process.pid for process in known)}
+        for process in found:
+            self._cpu_seconds.setdefault(process, 0.0)
         return list(found)
 
     def cpu_seconds(self) -> float:
@@ -111,6 +103,24 @@ class Programs:
             child.wait()
         self._children.clear()
         atexit.unregister(self.stop)
+
+
+def descendants(pids: Iterable[int]) -> list[psutil.Process]:
+    """Of these processes. psutil's own search takes several times as long on a busy machine."""
+    if not (waiting := list(pids)):
+        return []
+    children: dict[int, list[int]] = {}
+    for pid in psutil.pids():
+        with contextlib.suppress(OSError), open(f"/proc/{pid}/stat", "rb", buffering=0) as file:
+            parent = file.read(256).rpartition(b")")[2].split(maxsplit=2)[1]
+            children.setdefault(int(parent), []).append(pid)
+    found = []
+    while waiting:
+        for pid in children.pop(waiting.pop(), ()):
+            waiting.append(pid)
+            with contextlib.suppress(psutil.Error):
+                found.append(psutil.Process(pid))
+    return found
 
 
 def _program_of(process: psutil.Process) -> str:

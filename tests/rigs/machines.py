@@ -8,10 +8,12 @@ import os
 import shutil
 import signal
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
+from operator import itemgetter
 from pathlib import Path
 
 from sim.servers.ports import free_ports
+from sim.servers.watching import no_status, watch_status
 from tests.rigs.basics import CAIRN, NAME, SETTINGS, need, outcome_of, until
 from tests.rigs.members import Member
 
@@ -57,7 +59,7 @@ class Machines:
             return [name for name in self.names if self.processes[name].poll() is not None]
 
         self.start(*self.names)
-        until(lambda: ended() or self.status()["healthy"], 150, 1.5)
+        self.watch(lambda status: ended() or status["healthy"], 150)
         need(not ended(), [(self.root / f"{name}.err").read_text()[-1000:] for name in ended()])
         self.wait(seconds=20)
         return self
@@ -105,21 +107,23 @@ class Machines:
         text = self.run(machine or next(iter(self.processes)), "status", "--json")[1]
         with suppress(ValueError):
             return json.JSONDecoder().raw_decode(text[text.index("{") :])[0]
-        return {
-            "ready": False,
-            "healthy": False,
-            "can_lose": 0,
-            "problems": [text[-300:]],
-            "nodes": [],
-            "placement": [],
-        }
+        return no_status(text)
+
+    def watch(self, holds, seconds, machine=None):
+        """The first true result of `holds` for a status, or its last when the time is up."""
+        machine = machine or next(iter(self.processes))
+        home = machine if isinstance(machine, Path) else self.home(machine)
+        program = [*map(str, self.prefix.get(machine, [])), CAIRN]
+
+        def look():
+            self.last = next(reports)
+            return holds(self.last)
+
+        with closing(watch_status(program, home)) as reports:
+            return until(look, seconds, 0)
 
     def reaches(self, key, seconds, machine=None):
-        def look():
-            self.last = self.status(machine)
-            return self.last[key]
-
-        return until(look, seconds, 1.5)
+        return self.watch(itemgetter(key), seconds, machine)
 
     def wait(self, key="healthy", seconds=150):
         assert self.reaches(key, seconds), f"not {key}: {self.last['problems']}"

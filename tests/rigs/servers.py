@@ -128,12 +128,8 @@ class Server(Cairn):
         self.process = self._up = self.programs.start(list(map(str, command)), self.log)
         return self.wait_up(may_refuse) if wait else self
 
-    def is_up(self):
-        self.programs.living()  # Remember the nodes now, in case `cairn up` dies before them.
-        return any(words in self.log.read_text() for words in ("Cairn is ready", "Standing by"))
-
     def wait_up(self, may_refuse=False):
-        until(lambda: self.is_up() or self.process.poll() is not None, 150)
+        until(lambda: self.is_up() or self.process.poll() is not None, 150, 0.1)
         if may_refuse and self.process.poll():
             return None
         need(self.is_up(), f"the start: {log_tail(self.log)}")

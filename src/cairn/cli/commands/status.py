@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import json
+import time
 from dataclasses import replace
 from http import HTTPStatus
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
 import click
 import msgspec
@@ -41,20 +43,38 @@ PATIENCE_S = 2.5
 SHARDS_PATIENCE_S = 10.0
 FRESH_S = 10.0
 """A busy cluster answers with its last survey of the rooms, however old."""
+WATCH_REST_S = 1.0
 UNKNOWN = "not known just now"
 
 
 @click.command("status")
 @options.directory_option
 @options.json_option
-def command(directory: Path, as_json: bool) -> None:
+@click.option(
+    "--watch", is_flag=True, help="Report every second until stopped. As JSON, one report a line."
+)
+def command(directory: Path, as_json: bool, watch: bool) -> None:
     """Show the cluster's health. Exits with 1 unless it is ready."""
+    if watch:
+        _watch(directory, as_json)
     status = with_access(directory, _status)
     if as_json:
         options.print_json(status)
     else:
         _show(status)
     raise SystemExit(0 if status["ready"] else 1)
+
+
+def _watch(directory: Path, as_json: bool) -> NoReturn:
+    """Each report connects afresh, and so follows restarts, new nodes and new secrets."""
+    while True:
+        status = with_access(directory, _status)
+        if as_json:
+            click.echo(json.dumps(status))
+        else:
+            click.clear()
+            _show(status)
+        time.sleep(WATCH_REST_S)
 
 
 async def _status(access: Access) -> dict[str, Any]:
