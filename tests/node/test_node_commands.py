@@ -15,8 +15,9 @@ from cairn.cluster.settings import Settings
 from cairn.federation.settings import FederationSettings
 from cairn.node.directories import NodeDirectory
 from cairn.node.etcd.binary import Release, stored_obstacle
+from cairn.node.sections import known_sections
 from cairn.node.settings import ProcessSettings
-from cairn.node.settings_file import known_sections, load_settings
+from cairn.node.settings_file import load_settings
 from sim.clients import Client
 from sim.servers.ports import free_port
 from sim.target import Target

@@ -6,8 +6,9 @@ from click.testing import CliRunner
 from cairn.cli.main import main
 from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.quantities import parse_seconds, parse_size
+from cairn.node.sections import known_sections
 from cairn.node.settings_checks import CHECKS
-from cairn.node.settings_file import known_sections, load_settings
+from cairn.node.settings_file import load_settings
 from cairn.protocol.signing import SigningKey, encode_base64
 
 

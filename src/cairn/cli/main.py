@@ -1,5 +1,6 @@
 """The `cairn` command. Each module of `commands` gives the subcommand of its name as `command`."""
 
+import gc
 import importlib
 import itertools
 import pkgutil
@@ -21,7 +22,11 @@ class _Commands(click.Group):
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in self.list_commands(ctx):
             return None
+        # Modules last as long as the process, so collecting them, now or at exit, is wasted time.
+        gc.disable()
         command: click.Command = importlib.import_module(f"{commands.__name__}.{cmd_name}").command
+        gc.freeze()
+        gc.enable()
         return command
 
     def parse_args(self, ctx: click.Context, args: list[str]) -> list[str]:

@@ -7,7 +7,7 @@ import re
 import ssl
 import tomllib
 import unicodedata
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -17,7 +17,7 @@ from msgspec import inspect
 
 from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.settings import Section, Settings
-from cairn.node.features import load_features
+from cairn.node.sections import MODULES, known_sections, section_of
 from cairn.node.settings import TlsSettings
 from cairn.node.settings_checks import find_mistake
 
@@ -32,33 +32,22 @@ def load_settings(file: Path, overrides: Iterable[str]) -> Tables:
 
 
 def load_settings_apart(file: Path, overrides: Iterable[str]) -> Tables:
-    """For a process that lives long. Checking imports all of Cairn, which takes 30 MB."""
+    """For a process that lives long. Checking may import most of Cairn, which takes 30 MB."""
     with ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as other:
         return other.submit(load_settings, file, list(overrides)).result()
 
 
 def apply_overrides(tables: Tables, overrides: Iterable[str]) -> Tables:
-    sections = known_sections()
     for override in overrides:
-        _override(tables, override, sections)
+        _override(tables, override)
     for table, values in tables.items():
         for key in values:
-            _field_type(sections, table, key)
-    for section in sections.values():
-        _check(Settings(tables), section)
+            _field_type(table, key)
+    for table in filter(tables.get, MODULES):
+        _check(Settings(tables), section_of(table))
     _check_tls(Settings(tables).of(TlsSettings))
     _check_links(tables)
     return tables
-
-
-def known_sections() -> dict[str, type[Section]]:
-    load_features()
-    sections: dict[str, type[Section]] = {}
-    for section in Section.__subclasses__():
-        is_ours = section.__module__.startswith("cairn.")
-        if is_ours and sections.setdefault(section.table, section) is not section:
-            raise TypeError(f"Two sections claim the table [{section.table}]")
-    return sections
 
 
 def _read(file: Path) -> Tables:
@@ -88,13 +77,13 @@ def _culprit(text: str, error: tomllib.TOMLDecodeError) -> str:
     return ""
 
 
-def _override(tables: Tables, override: str, sections: Mapping[str, type[Section]]) -> None:
+def _override(tables: Tables, override: str) -> None:
     name, equals, text = override.partition("=")
     if not equals:
         raise SetupError(f"--set takes TABLE.KEY=VALUE, such as registration.open=true: {name}")
     table, _, rest = name.partition(".")
     key, _, entry = rest.partition(".")
-    kind = _field_type(sections, table, key)
+    kind = _field_type(table, key)
     values = tables.setdefault(table, {})
     if not entry:
         values[key] = _parse_value(name, kind, text)
@@ -130,11 +119,12 @@ def _literal(text: str) -> Any:
             return None
 
 
-def _field_type(sections: Mapping[str, type[Section]], table: str, key: str) -> inspect.Type:
-    if table in sections:
-        for field in msgspec.structs.fields(sections[table]):
+def _field_type(table: str, key: str) -> inspect.Type:
+    if table in MODULES:
+        for field in msgspec.structs.fields(section_of(table)):
             if field.encode_name == key:
                 return _essence(inspect.type_info(field.type))
+    sections = known_sections()
     names = [f"{name}.{key}" for name, each in sections.items() for key in each.__struct_fields__]
     nearest = difflib.get_close_matches(f"{table}.{key}", names, n=1)
     advice = f"Did you mean {nearest[0]}?" if nearest else "See docs/settings.md for the list."
@@ -155,7 +145,7 @@ def _check(settings: Settings, section: type[Section]) -> None:
         if not (match := _LOCATION.fullmatch(str(error))):
             raise SetupError(f"The settings under [{section.table}] are wrong: {error}.") from error
         reason, key = match.groups()
-        kind = _field_type({section.table: section}, section.table, key)
+        kind = _field_type(section.table, key)
         if isinstance(kind, inspect.LiteralType):
             reason = f"Choose from {', '.join(map(str, kind.values))}"
         elif isinstance(kind, inspect.BoolType):

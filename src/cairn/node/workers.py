@@ -30,7 +30,6 @@ logger = logging.getLogger(__name__)
 EXIT_PATIENCE_S = 6.0
 _NATIVE_CRASHES = (signal.SIGSEGV, signal.SIGBUS, signal.SIGABRT)
 _ENVIRONMENT = {
-    "OPENBLAS_NUM_THREADS": "1",
     "GRPC_VERBOSITY": "NONE",
     "MALLOC_ARENA_MAX": "2",
     # Left alone, glibc raises these until every freed blob leaves a hole in the heap.

@@ -27,7 +27,7 @@ from cairn.node.settings_file import load_settings_apart
 from cairn.node.sizing import worker_counts
 from cairn.storage.errors import UnknownFormat
 
-POLL_S = 0.3
+POLL_S = 0.1
 EXPLAIN_EVERY_S = 20.0
 
 

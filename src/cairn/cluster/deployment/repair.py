@@ -9,7 +9,7 @@ import contextlib
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from dataclasses import dataclass, field
 from math import inf
-from typing import TypeVar
+from typing import TYPE_CHECKING, TypeVar
 
 import msgspec
 
@@ -17,7 +17,6 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.fragments import loss_mark
 from cairn.cluster.deployment.reports import REPORT_TIMEOUT_S, node_report
 from cairn.cluster.directory import View, manifest_key, parse_manifest
-from cairn.cluster.ownership.controller import ShardController
 from cairn.cluster.roster import NodeEntry
 from cairn.cluster.shard.blobs import Staging, folder_of, listed_blobs
 from cairn.net.rpc.peers import remote
@@ -28,6 +27,9 @@ from cairn.runtime.tasks import Tasks
 from cairn.storage.log import single
 from cairn.storage.vault import BlobMissing
 from cairn.storage.vault.placement import spares
+
+if TYPE_CHECKING:  # Every command that asks for verdicts would load the code for shards.
+    from cairn.cluster.ownership.controller import ShardController
 
 T = TypeVar("T")
 
@@ -79,7 +81,7 @@ class _Audit:
 class Inspector:
     """A shard worker's side."""
 
-    def __init__(self, access: Access, controllers: Sequence[ShardController]) -> None:
+    def __init__(self, access: Access, controllers: Sequence["ShardController"]) -> None:
         self._access = access
         self._controllers = controllers
         self._demand: Demand | None = None
@@ -119,7 +121,7 @@ class Inspector:
         if len(self._audits) > MOST_AUDITS:
             del self._audits[next(iter(self._audits))]
 
-        def is_finished(controller: ShardController) -> bool:
+        def is_finished(controller: "ShardController") -> bool:
             return audit.finished.get(controller.index, -1) == _epoch(controller)
 
         mine = [each for each in self._controllers if _is_judged_here(each, demand)]
@@ -167,7 +169,7 @@ class Inspector:
         (found,) = await self._access.log.read([single(manifest_key(index))])
         return parse_manifest(found).blobs()
 
-    async def _live_blobs(self, controller: ShardController, demand: Demand) -> set[str]:
+    async def _live_blobs(self, controller: "ShardController", demand: Demand) -> set[str]:
         """Under a seal no catalogue is open, so whatever the vault has is taken to be alive."""
         if demand.is_sealed:
             return await self._access.vault.names(folder_of(controller.index))
@@ -177,14 +179,14 @@ class Inspector:
         listed = await shard.run(lambda: listed_blobs(shard))
         return archiver.manifest.blobs() | listed.keys()
 
-    async def _wanted_blobs(self, controller: ShardController, demand: Demand) -> set[str]:
+    async def _wanted_blobs(self, controller: "ShardController", demand: Demand) -> set[str]:
         """With those that are staged, as the first of a snapshot may be from before a loss."""
         holding = controller.holding
         staged = set(holding.shard.local(Staging).names) if holding else set()
         return staged | await self._live_blobs(controller, demand)
 
     async def _inspect(
-        self, controller: ShardController, demand: Demand, verdicts: dict[int, Verdict]
+        self, controller: "ShardController", demand: Demand, verdicts: dict[int, Verdict]
     ) -> None:
         index, vault = controller.index, self._access.vault
 
@@ -213,7 +215,7 @@ class Inspector:
         finally:
             del self._running[index]
 
-    async def _audit(self, controller: ShardController, demand: Demand, audit: _Audit) -> None:
+    async def _audit(self, controller: "ShardController", demand: Demand, audit: _Audit) -> None:
         try:
             epoch = _epoch(controller)
             await _await_staged_blobs(controller)
@@ -234,15 +236,15 @@ class Inspector:
             del audit.running[controller.index]
 
 
-def _is_judged_here(controller: ShardController, demand: Demand) -> bool:
+def _is_judged_here(controller: "ShardController", demand: Demand) -> bool:
     return controller.replica.is_awaited if demand.is_sealed else controller.holding is not None
 
 
-def _epoch(controller: ShardController) -> int | None:
+def _epoch(controller: "ShardController") -> int | None:
     return controller.holding.shard.epoch if controller.holding else None
 
 
-async def _await_staged_blobs(controller: ShardController) -> None:
+async def _await_staged_blobs(controller: "ShardController") -> None:
     """They may have been written for an earlier roster, and no catalogue lists them yet."""
     if holding := controller.holding:
         staged = holding.shard.local(Staging).names

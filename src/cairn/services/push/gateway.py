@@ -3,15 +3,12 @@
 import logging
 from collections import Counter
 from dataclasses import dataclass, field
-from typing import ClassVar
 
 import msgspec
 
 from cairn.cluster.front import Front
-from cairn.cluster.settings import Section
 from cairn.federation.outside import web_within
 from cairn.federation.web import WebClient
-from cairn.net.networks import parse_networks
 from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.names import MEMBER
@@ -20,6 +17,7 @@ from cairn.rooms.views.push_rules import Actions, tweaks_of
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.services.push.pushers import Pusher, remove_pusher
+from cairn.services.push.settings import PushSettings
 
 logger = logging.getLogger(__name__)
 
@@ -33,16 +31,6 @@ _IDS = ("event_id", "room_id")
 _DETAILS = ("type", "sender", "content", "sender_display_name", "room_name")
 _OF_MEMBERSHIP = ("membership", "user_is_target")
 """Only the second is in the specification, but Sygnal shows no invite on iOS without the first."""
-
-
-class PushSettings(Section, frozen=True):
-    table: ClassVar[str] = "push"
-
-    allow_networks: list[str] | str = ""
-    """Private networks in which push gateways may be. Any member can have them sent a request."""
-
-    def __post_init__(self) -> None:
-        parse_networks(self.allow_networks)
 
 
 def web(front: Front) -> WebClient:
