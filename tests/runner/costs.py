@@ -3,16 +3,20 @@
 import zlib
 from collections import defaultdict
 from itertools import groupby
+from operator import attrgetter
 from pathlib import Path
 from typing import NamedTuple
 
 RECORDED = Path(__file__).parent / "costs.tsv"
 LONGEST_NAME = 200
 
-HEADROOM = 2.0
+HEADROOM = 1.25
 """A test is given this many times the cores that it uses on average. Its load comes in bursts, and
 on a full machine its timeouts would expire for no fault of Cairn's."""
-LEAST_CORES = 4 / 3
+TRIALS = ("tests/faults/", "tests/overload/", "tests/scenarios/", "tests/upgrade/")
+"""These judge how long a cluster takes under load. They run first, together, with more headroom."""
+TRIAL_HEADROOM = 1.75
+LEAST_CORES = 2 / 3
 """Even for a test that mostly waits. This also sets the number of workers."""
 LONG_S = 10.0
 
@@ -35,6 +39,10 @@ class Batch(NamedTuple):
     seconds: float
     cores: float
 
+    @property
+    def urgency(self):
+        return self.tests[0].startswith(TRIALS) and self.seconds > LONG_S, self.seconds
+
 
 class Costs(dict):
     @classmethod
@@ -50,11 +58,17 @@ class Costs(dict):
     def of(self, test):
         return self.get(test[:LONGEST_NAME], UNMEASURED)
 
+    def has(self, test):
+        return test[:LONGEST_NAME] in self
+
     def batch(self, tests, machine_cores):
         costs = [self.of(test) for test in tests]
-        seconds = sum(cost.seconds for cost in costs) + max(cost.shared_s for cost in costs)
-        busy_s = sum((cost.seconds + cost.shared_s) * cost.cores for cost in costs)
-        wanted = max(LEAST_CORES, HEADROOM * busy_s / (seconds or 1))
+        # Each test that began a batch when it was measured has the same start as its `shared_s`.
+        start = max(costs, key=attrgetter("shared_s"))
+        seconds = sum(cost.seconds for cost in costs) + start.shared_s
+        busy_s = sum(cost.seconds * cost.cores for cost in costs) + start.shared_s * start.cores
+        headroom = TRIAL_HEADROOM if tests[0].startswith(TRIALS) else HEADROOM
+        wanted = max(LEAST_CORES, headroom * busy_s / (seconds or 1))
         return Batch(tests, seconds, min(wanted, machine_cores))
 
 
@@ -63,16 +77,20 @@ def file_of(test):
 
 
 def batches(tests, costs, machine_cores):
-    """Longest first. A long test begins a new batch, unless starting its fixtures takes longer."""
+    """Trials first, then the longest.
+
+    A test that is known to be long begins a new batch, unless starting its fixtures takes longer.
+    """
     found = []
     for _, (*of_file,) in groupby(tests, file_of):
         long_s = max(LONG_S, *(costs.of(test).shared_s for test in of_file))
         for position, test in enumerate(of_file):
-            if position == 0 or costs.of(test).seconds > long_s:
+            if position == 0 or (costs.has(test) and costs.of(test).seconds > long_s):
                 found.append([])
             found[-1].append(test)
     found.sort(key=lambda batch: zlib.crc32(batch[0].encode()))  # Mixes the unmeasured ones.
-    return sorted((costs.batch(each, machine_cores) for each in found), key=lambda b: -b.seconds)
+    planned = [costs.batch(each, machine_cores) for each in found]
+    return sorted(planned, key=attrgetter("urgency"), reverse=True)
 
 
 def quickest(tests, costs, machine_cores, seconds):

@@ -1,13 +1,17 @@
-"""The pytest plugin that measures every test, schedules by those measures, and adds `--quick`."""
+"""The pytest plugin that measures tests, schedules by that, and adds `--quick` and `--changed`."""
 
 import contextlib
+import gc
 import os
 import time
+from itertools import pairwise
 
 import psutil
 import pytest
 
 from cairn.runtime.cores import usable_cores
+from sim.servers.processes import descendants
+from tests.runner.changed import changed_files, near_tests
 from tests.runner.costs import LEAST_CORES, LONGEST_NAME, RECORDED, Cost, Costs, file_of, quickest
 from tests.runner.scheduler import CoreScheduling
 
@@ -16,6 +20,7 @@ QUICK_S = 150.0
 
 _SHARED_S = pytest.StashKey[float]()
 _IS_PLANNED = pytest.StashKey[bool]()
+_NEAR_TESTS = pytest.StashKey[set[str]]()
 _measured = Costs()
 
 
@@ -23,10 +28,34 @@ def pytest_addoption(parser):
     parser.addoption(
         "--quick", action="store_true", help="run the quickest tests, for about three minutes"
     )
+    parser.addoption("--changed", action="store_true", help="run the tests near what has changed")
+    parser.addoption("--since", default="main", help="the commit that --changed compares with")
     parser.addoption("--cores", type=int, default=usable_cores(), help="cores to plan for")
     parser.addoption(
         "--record", action="store_true", help="save the tests' costs in tests/runner/costs.tsv"
     )
+
+
+def pytest_configure(config):
+    """The search for `--changed` is done once, and the workers are sent its result."""
+    if hasattr(config, "workerinput"):
+        config.stash[_NEAR_TESTS] = config.workerinput["near_tests"]
+    elif config.getoption("--changed"):
+        root = config.rootpath
+        found = near_tests(root, changed_files(root, config.getoption("--since")))
+        config.stash[_NEAR_TESTS] = {str(root / test) for each in found.values() for test in each}
+        for file in sorted(file for file, tests in found.items() if not tests):
+            print(f"No test was found near {file}.")
+
+
+def pytest_configure_node(node):
+    node.workerinput["near_tests"] = node.config.stash.get(_NEAR_TESTS, set())
+
+
+def pytest_ignore_collect(collection_path, config):
+    if config.getoption("--changed") and collection_path.suffix == ".py":
+        return str(collection_path) not in config.stash[_NEAR_TESTS] or None
+    return None
 
 
 def pytest_collection_modifyitems(config, items):
@@ -35,6 +64,17 @@ def pytest_collection_modifyitems(config, items):
         chosen = quickest(tests, Costs.read(RECORDED), config.getoption("--cores"), QUICK_S)
         config.hook.pytest_deselected(items=[item for item in items if item.nodeid not in chosen])
         items[:] = [item for item in items if item.nodeid in chosen]
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_collection():
+    """What is collected lasts to the end, and each full collection of garbage would walk it all."""
+    gc.disable()
+    try:
+        return (yield)
+    finally:
+        gc.freeze()
+        gc.enable()
 
 
 @pytest.hookimpl(tryfirst=True)
@@ -53,7 +93,14 @@ def pytest_xdist_make_scheduler(config, log):
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_setup(item):
     item.config.stash[_SHARED_S] = 0.0
-    item.began = time.perf_counter(), _cpu_s()
+    item.began, item.cpu_readings = time.perf_counter(), [_cpu_s()]
+    return (yield)
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_teardown(item):
+    """Servers that are killed take their children's figures with them, so they are read first."""
+    item.cpu_readings.append(_cpu_s())
     return (yield)
 
 
@@ -72,7 +119,8 @@ def pytest_runtest_makereport(item, call):
     report = yield
     item.has_failed = report.failed or getattr(item, "has_failed", False)
     if call.when == "teardown" and not item.has_failed:
-        cpu_s, seconds = max(0.0, _cpu_s() - item.began[1]), time.perf_counter() - item.began[0]
+        readings, seconds = [*item.cpu_readings, _cpu_s()], time.perf_counter() - item.began
+        cpu_s = sum(max(0.0, later - earlier) for earlier, later in pairwise(readings))
         shared_s = item.config.stash[_SHARED_S]
         report.cost = (max(0.0, seconds - shared_s), shared_s, cpu_s / seconds)
     return report
@@ -98,11 +146,11 @@ def _exists(config, test):
 
 
 def _cpu_s():
-    """Of this process and its descendants. One that outlives its parent is missed."""
+    """Of this process and its descendants. One whose parent has died is missed."""
     total = sum(os.times()[2:4]) + time.process_time()
     with contextlib.suppress(ChildProcessError):
         os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)  # Listing children is slow.
-        for process in psutil.Process().children(recursive=True):
+        for process in descendants([os.getpid()]):
             with contextlib.suppress(psutil.Error):
                 total += sum(process.cpu_times()[:4])
     return total

@@ -1,4 +1,4 @@
-"""Gives tests to pytest-xdist's workers: the longest first, and only while cores are free."""
+"""Gives tests to pytest-xdist's workers: the most urgent first, and only while cores are free."""
 
 from collections import deque
 
@@ -44,7 +44,8 @@ class CoreScheduling(LoadScheduling):
             if worker not in self._next:
                 self._assign(worker, [], self._unassigned.popleft)
         # Nothing overtakes a batch that waits for cores, or a large one would run last.
-        for worker in sorted(self._next.keys() & idle, key=lambda each: -self._next[each].seconds):
+        waiting = self._next.keys() & idle
+        for worker in sorted(waiting, key=lambda each: self._next[each].urgency, reverse=True):
             in_use = sum(batch.cores for batch in self._running.values())
             if round(in_use + self._next[worker].cores, 6) > self._cores:
                 break

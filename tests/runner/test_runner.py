@@ -12,7 +12,7 @@ from types import SimpleNamespace
 import pytest
 
 from sim.servers.processes import environment
-from tests.runner.costs import HEADROOM, LEAST_CORES, Cost, Costs, quickest
+from tests.runner.costs import HEADROOM, LEAST_CORES, TRIAL_HEADROOM, Cost, Costs, batches, quickest
 from tests.runner.scheduler import CoreScheduling
 
 
@@ -73,6 +73,48 @@ def test_every_test_runs_once_within_the_cores(costs, cores):
     assert sorted(started) == sorted(costs)
     assert started[0] == max(costs, key=costs.get)
     assert peak <= max(4, cores / HEADROOM)
+
+
+def test_trials_start_first_and_with_more_headroom(costs):
+    costs[trial := "tests/faults/test_a.py::test_trial"] = Cost(30, 0, 2)
+    assert simulate(list(costs), costs, 32)[0][0] == trial
+    assert costs.batch([trial], 32).cores == 2 * TRIAL_HEADROOM
+
+
+def test_a_batch_is_charged_for_one_start_of_its_servers():
+    costs = Costs({f"a.py::{number}": Cost(1, 4, 2) for number in range(20)})
+    ((_, seconds, cores),) = batches(list(costs), costs, 32)
+    assert (seconds, cores) == (24, 2 * HEADROOM)
+
+
+def test_unmeasured_tests_share_their_files_servers():
+    assert len(batches(["a.py::1", "a.py::2"], Costs(), 32)) == 1
+
+
+KILLED_AT_THE_END = """
+import os, signal, subprocess, sys, pytest
+
+WORK = "import time\\nwhile time.process_time() < 1: pass\\nprint(flush=True)\\ninput()"
+
+@pytest.fixture
+def server():
+    command = ["sh", "-c", '"$0" -c "$1"; true', sys.executable, WORK]
+    with subprocess.Popen(command, stdin=-1, stdout=-1, start_new_session=True) as parent:
+        yield parent
+        os.killpg(parent.pid, signal.SIGKILL)
+
+def test_it(server):
+    server.stdout.readline()
+"""
+
+
+def test_the_work_of_a_killed_server_is_counted(tmp_path):
+    (tmp_path / "test_a.py").write_text(KILLED_AT_THE_END)
+    command = [sys.executable, "-m", "pytest", "-p", "tests.runner.plugin"]
+    variables = os.environ | {"PYTHONPATH": str(Path(__file__).parents[2])}
+    subprocess.run(command, cwd=tmp_path, env=variables, check=True)
+    cost = Costs.read(tmp_path / ".pytest_cache/d/runner/costs.tsv")["test_a.py::test_it"]
+    assert (cost.cores + 0.005) * cost.seconds > 0.9  # The table's figures are rounded.
 
 
 def test_few_cores_stand_idle(costs):
