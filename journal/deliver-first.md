@@ -28,7 +28,7 @@ The second cursor starts at level 8. Before that, questions are not put off.
 **A server that refuses every question** is remembered as mute for a minute, unless the refusal is in Synapse's words about that one room. Empty lists count as refusals, if it gives no auth event either. So does a 5xx from other software whose `/version` works.
 Replays and live events then wait for nothing.
 If it names other software, its 200 is delivery: a fork of Synapse under another name answers questions, unless its proxy hides them all too.
-If it may be a Synapse, a room sends it 33 events a second, and keeps them in doubt. Nothing could end those doubts, so a cut drops them and keeps no copies, unless [its pull has shown a drop](bugs/a-cut-dropped-what-a-mute-synapse-lacked.md).
+If it may be a Synapse, the events stay in doubt, and [cuts keep them as for an absent server](bugs/a-cut-dropped-what-a-mute-synapse-lacked.md).
 
 **After a long stall,** the pull with which Synapse resumes brings the next try of what has stepped aside. That try had been as far off as the stall was long (`synapse-gets-events-late`).
 The first reading had said that nothing tells us when a stall ends. But a Synapse that has dropped our events keeps the newest, and must pull before it can store it.
@@ -60,7 +60,7 @@ Synapse 1.167.1 with its stock limits (`tests/federation/measure_questions.py`):
 - An event that the server has already fetched elsewhere is pushed all the same. The look-ahead had passed over some.
 - Order through a full queue now always rests on the pull coming to us. If a third server's later event is the one that Synapse keeps, up to 48 of ours are stored late, where it was one chain.
 - If the pull names an extremity that we lack, it gets the usual answer. We cannot tell which of our events that one follows, and ten needless ones would crowd out the parent.
-- A mute Synapse that stores under 33 events a second can overflow in a long backlog, and is mended only by the repeats. It had got one event a second.
+- A mute Synapse overflows in a burst or backlog of over 100 events, and is mended only by the repeats. It had got one event a second.
 - Rows stay in the outbound log for about 10 s. So a room's `--keep` no longer waits for its log to be empty before it empties what a cut holds.
 - A server that may be a Synapse, and whose questions hang or get a 429 or a 5xx, is still waited for. For other software, see [the tester's changes](bugs/a-proxys-404s-made-us-trust-a-fork.md).
 

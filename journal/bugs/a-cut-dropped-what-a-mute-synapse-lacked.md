@@ -6,8 +6,24 @@
 
 **Cause.** A cut ended all doubts about a [mute](../deliver-first.md) server, so that one which serves nothing back cannot fill `shares.outbound`.
 
-**Fix.** A Synapse that drops events must pull before it can store the next, and a server that keeps all has no such need. A pull that fills its limit marks one of the server's doubts, and cuts then keep copies for all of them in that room. Two more runs lost none.
+**The first fix** kept copies only once a pull had shown that the server drops events. A cut between the drop and the pull still ended the doubts, and so did one after a pull that went to a third server.
 
-**What is left.** A cut that comes between the drop and the pull still ends those doubts. So does one after a pull that went to a third server. Events that are repeated arrive out of order.
+**Fix.** There is one kind of doubt, and a cut treats it like a debt to an absent server.
 
-**Test.** `test_a_cut_keeps_copies_for_a_mute_synapse_whose_pull_shows_that_it_drops`, in `tests/federation/test_delivering_first.py`.
+- The event is copied, within half of `shares.outbound`, which costs no history.
+- Copies that only a doubt holds go first, before an absent server's paths. Otherwise one mute server would keep the share full at their cost.
+- A redaction, or a removal of that server's user, outlasts its copy, for 30 days.
+- Once the copies have gone, the server's pull gets a bridge like any other's.
+
+No rule could keep copies only for the servers that need them. Until it pulls, one that has dropped an event has answered exactly like one that has stored it.
+
+**Pace.** With nothing lost to a cut, the limit of 33 events a second on first pushes could go. The repeats keep it. Synapse 1.167.1 behind a proxy that hid every question got a backlog, and a cut of everything followed at once. One run each, on a busy machine:
+
+| Backlog | All pushed after | All stored after | Lost | Stored after a later one | Fetched as parents, and so in no sync |
+|---|---|---|---|---|---|
+| 300 | 2.2 s | 31 s | 0 | 251 | 3 |
+| 1,000, with a restart after the cut | 6.8 s | 57 s | 0 | 992 | 5 |
+
+**What it costs.** The last two columns: a Synapse that stores over 33 a second had got such a backlog in order. A server that keeps everything had got it as slowly, and nothing tells the two apart. A mute server also keeps its part of the share in use, and each copy has a row for each such server.
+
+**Tests.** `tests/federation/test_cuts_keep_what_is_in_doubt.py`, and `test_one_that_hides_every_answer_stores_all_of_a_backlog_that_a_cut_has_passed`.

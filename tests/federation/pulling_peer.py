@@ -8,7 +8,7 @@ import pytest
 
 from cairn.federation.client import FederationClient
 from cairn.federation.errors import Refused, Unreachable
-from cairn.federation.send.front import window
+from cairn.federation.send.front import replay, window
 from cairn.federation.send.front.transmitter import Transmitter
 from cairn.federation.send.shard import absences
 from cairn.federation.serve.front.history import History
@@ -173,7 +173,7 @@ async def peer(rig, monkeypatch):
     monkeypatch.setattr(absences, "FIRST_REST_MS", 1)
     monkeypatch.setattr(window, "RESEND_S", 3600)
     monkeypatch.setattr(window, "AUDIT_S", 0.02)
-    monkeypatch.setattr(window, "BLIND_S", 0.001)
+    monkeypatch.setattr(replay, "BLIND_S", 0.001)
     monkeypatch.setattr(window, "POLL", Backoff(0.005, 0.02))
     working = asyncio.create_task(peer.work())
     yield peer

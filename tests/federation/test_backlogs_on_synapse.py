@@ -5,6 +5,7 @@ from contextlib import closing
 
 import pytest
 
+from tests.federation.pulling_peer import QUESTIONS
 from tests.federation.test_replay_to_a_real_peer import has_written_off
 from tests.rigs.basics import need, parallel, until
 from tests.rigs.members import Member
@@ -64,6 +65,21 @@ def test_it_stores_all_of_a_live_burst_though_it_cannot_ask_for_any(world):
     need(not never_seen(sam, room, [ada.say(room)]), "the first message")
     home.gate.rule = blocking("get_missing_events", "backfill", "event")
     assert never_seen(sam, room, parallel(ada.say, [room] * 300, 8)) == []
+
+
+def test_one_that_hides_every_answer_stores_all_of_a_backlog_that_a_cut_has_passed(world):
+    home, away = world.cairn({"federation.patience": "10m"}), world.gated(world.synapse())
+    world.start()
+    ada, sam = Member(home, "ada"), Member(away, "sam")
+    sam.join(room := ada.room(), home)
+    need(not never_seen(sam, room, [ada.say(room)]), "the first message")
+    away.gate.rule = refuse_transactions
+    said = [ada.say(room, f"number {n}") for n in range(300)]
+    refused, away.gate.rule = len(away.gate.sends()), blocking(*QUESTIONS)
+    sends = away.gate.sends
+    need(until(lambda: any(b"number 299" in s.body for s in sends()[refused:]), 60), "the backlog")
+    home.must("compact", "--room", room, "--keep-newest", 0)
+    assert never_seen(sam, room, said) == []
 
 
 def test_a_long_queue_reaches_one_that_shows_nothing_and_holds_no_other_room(world):

@@ -162,7 +162,7 @@ async def test_which_pulls_begin_with_our_oldest(rig, peer, limit, unknown, firs
 
 @pytest.mark.parametrize("is_live", [False, True])
 @pytest.mark.parametrize("software", ["Newcomer", "Synapse"])
-async def test_a_server_that_serves_nothing_gets_all_and_keeps_no_copies(
+async def test_a_server_that_serves_nothing_gets_all_and_only_a_synapse_keeps_copies(
     rig, peer, monkeypatch, software, is_live
 ):
     def kept(shard):
@@ -178,7 +178,7 @@ async def test_a_server_that_serves_nothing_gets_all_and_keeps_no_copies(
     await eventually(lambda: is_trimmed(rig))
     assert await rig.local.on_shard(0, kept) == (len(BODIES) if software == "Synapse" else 0)
     await rig.local.call(compact_room, next(iter(peer.tips)))
-    assert await rig.local.on_shard(0, kept) == 0
+    assert await rig.local.on_shard(0, kept) == (2 * len(BODIES) if software == "Synapse" else 0)
     assert peer.pushed == len(BODIES)
 
 
@@ -272,7 +272,7 @@ async def test_other_software_that_puts_off_every_question_gets_all_and_they_sta
         return await call(self, server, method, uri, body, **more)
 
     def doubts(shard):
-        return [doubt.is_blind for _, doubt in DOUBTS.under(shard)]
+        return len([*DOUBTS.under(shard)])
 
     is_relieved = asyncio.Event()
     monkeypatch.setattr(FederationClient, "call_raw", hang)
@@ -285,7 +285,7 @@ async def test_other_software_that_puts_off_every_question_gets_all_and_they_sta
     front = peer.start_sender()
     assert await has_stored(rig, peer, BODIES) == BODIES
     await eventually(lambda: is_trimmed(rig))
-    assert await rig.local.on_shard(0, doubts) == [False] * len(BODIES)
+    assert await rig.local.on_shard(0, doubts) == len(BODIES)
     if hangs:  # It was only slow.
         peer.hidden = set()
         is_relieved.set()

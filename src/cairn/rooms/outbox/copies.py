@@ -17,7 +17,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import PAGE_ROWS, Keep, Records, Retention
 from cairn.protocol.names import SPAN_TYPES
 from cairn.rooms.model import ACCEPTED, Entry
-from cairn.rooms.outbox.debts import DEBTS, DOUBTS, RETURNS
+from cairn.rooms.outbox.debts import DEBTS, RETURNS, end_doubts_unless_essential
 from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.store import schema
 from cairn.rooms.stored_room import StoredRoom
@@ -82,7 +82,7 @@ def store(shard: Shard, copy: Copy) -> int:
 def drop(shard: Shard, room_id: str, number: int) -> None:
     if copy := COPIES.get(shard, room_id, number):
         COPIES.delete(shard, room_id, number)
-        DOUBTS.delete_under(shard, room_id, number)
+        end_doubts_unless_essential(shard, room_id, number)
         NUMBERS.delete(shard, room_id, copy.entry.event.event_id)
         release(shard, OUTBOUND, room_id, copy.size)
 

@@ -10,23 +10,13 @@ import enum
 from collections.abc import Callable, Iterator
 
 from msgspec import Struct
-from msgspec.structs import replace
 
 from cairn.cluster.shard.ages import ago_ms, stamp_ms
 from cairn.cluster.shard.budget_classes import DAY_MS, WORKING
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
-from cairn.cluster.shard.tables import (
-    PAGE_ROWS,
-    Keep,
-    Lifetime,
-    Records,
-    Retention,
-    key_of,
-    parts_of,
-)
+from cairn.cluster.shard.tables import Keep, Lifetime, Records, Retention, parts_of
 from cairn.rooms.hooks import Hook
-from cairn.storage.engine import prefix_end
 
 on_return: Hook[Callable[[Shard, str, str], None]] = Hook()
 """Given a room, and a server that has been caught up in it."""
@@ -52,9 +42,6 @@ class Versions(Struct, array_like=True, frozen=True, gc=False):
 class Doubt(Struct, array_like=True, gc=False):
     since_ms: int
     due_ms: int = 0
-    is_blind: bool = False
-    """The server refuses every question, so nothing would end the doubt. A cut does, unless the
-    server seems to drop events: see `note_drop`."""
 
 
 class Offer(Struct, array_like=True, frozen=True, gc=False):
@@ -85,7 +72,7 @@ DEBTS = Records(
 )
 """By room and server: the number of the first event that the server missed."""
 DOUBTS = Records(
-    640, "events in doubt", Doubt, Retention(Keep.COMPACTED, "Dropped with the event or its copy.")
+    640, "events in doubt", Doubt, Retention(Keep.COMPACTED, "Until no body is kept to send.")
 )
 """By room, event number and server. The server holds the event, but perhaps in no timeline."""
 _WITH_THE_DEBT = Retention(Keep.QUEUE, "As long as the debt.", (WORKING,))
@@ -175,6 +162,13 @@ def list_unshown(shard: Shard, room_id: str, numbers: list[int]) -> None:
             ESSENTIALS.put(shard, room_id, number, value=Essential(0, ""))
 
 
+def doubted(shard: Shard, room_id: str, after: int = 0) -> Iterator[int]:
+    """By rising number, once for each server. Pauses."""
+    for key, _ in DOUBTS.under(shard, room_id, start=(after + 1,)):
+        yield parts_of(key, int)[0]
+        shard.pause()
+
+
 def doubts_of(
     shard: Shard, room_id: str, server: str, after: int = 0
 ) -> Iterator[tuple[int, Doubt]]:
@@ -186,34 +180,10 @@ def doubts_of(
         shard.pause()
 
 
-def note_drop(shard: Shard, room_id: str, server: str) -> None:
-    """It pulls across a gap, so it may have dropped any event that is in doubt."""
-    stem = key_of(room_id)
-    for key, value in DOUBTS.table.scan(shard, stem, prefix_end(stem), PAGE_ROWS, reverse=True):
-        number, holder = parts_of(key[len(stem) :], int, str)
-        if holder == server:
-            if (doubt := DOUBTS.decode(value)).is_blind:
-                DOUBTS.put(shard, room_id, number, server, value=replace(doubt, is_blind=False))
-            return
-
-
-def settle_blind_doubts(shard: Shard, room_id: str, cut: int) -> None:
-    """Up to a cut. They end, unless the server has a doubt that is not blind. Pauses."""
-    droppers = set[str]()
-    for key, doubt in DOUBTS.under(shard, room_id):
-        if not doubt.is_blind:
-            droppers.add(parts_of(key, int, str)[1])
-        shard.pause()
-    for key, _ in DOUBTS.under(shard, room_id):
-        number, server = parts_of(key, int, str)
-        if number > cut:
-            return
-        if (current := DOUBTS.get(shard, room_id, number, server)) and current.is_blind:
-            if server in droppers:
-                DOUBTS.put(shard, room_id, number, server, value=replace(current, is_blind=False))
-            else:
-                DOUBTS.delete(shard, room_id, number, server)
-        shard.pause()
+def end_doubts_unless_essential(shard: Shard, room_id: str, number: int) -> None:
+    """For a compacted event that has no copy. The room itself keeps an essential one."""
+    if ESSENTIALS.get(shard, room_id, number) is None:
+        DOUBTS.delete_under(shard, room_id, number)
 
 
 @operation("debts.has_only_doubts")
@@ -260,6 +230,9 @@ def _essentials(shard: Shard, room_id: str, in_log_from: int | None) -> Iterator
     for key, each in ESSENTIALS.under(shard, room_id):
         number = int.from_bytes(key)
         is_in_log = in_log_from is not None and number >= in_log_from
-        is_missed = debts.get(each.server, number + 1) <= number
+        is_missed = debts.get(each.server, number + 1) <= number or any(
+            each.server in ("", *parts_of(holder, str))
+            for holder, _ in DOUBTS.under(shard, room_id, number)
+        )
         yield number, is_in_log or (is_missed and each.sent_ms > ago_ms(shard, OWED_FOR_MS))
         shard.pause()

@@ -9,6 +9,7 @@ up to what its copies may take of `shares.outbound`. The rest go like other `und
 import logging
 import zlib
 from bisect import bisect_right
+from itertools import islice
 
 from cairn.cluster.budget.reservations import most_for_one
 from cairn.cluster.shard.ages import ago_ms
@@ -18,7 +19,7 @@ from cairn.rooms.descent import Descents
 from cairn.rooms.model import ACCEPTED
 from cairn.rooms.outbox import debts
 from cairn.rooms.outbox.copies import senders
-from cairn.rooms.outbox.debts import DEBTS, ESSENTIALS, OWED_FOR_MS, REPLAYS, Essential
+from cairn.rooms.outbox.debts import DEBTS, ESSENTIALS, OWED_FOR_MS, REPLAYS, Essential, doubted
 from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.outbox.undelivered import MOST_OF_SHARE
 from cairn.rooms.registry import room_count
@@ -56,6 +57,7 @@ def list_state(room: StoredRoom, cut: int) -> None:
     """
     shard, room_id, descents = room.shard, room.room_id, Descents(room)
     ours, firsts = shard.server_name, [number for _, number in DEBTS.under(shard, room_id)]
+    firsts += islice(doubted(shard, room_id), 1)
     first = min([*firsts, _in_log(room) or cut + 1])
     if first > cut:
         return

@@ -106,7 +106,7 @@ class Questions:
         """Empty if the server will not say."""
         self._is_unlike_synapse = self._has_tried_shortcut = self._keeps_all = False
         self._mute_until, self._has_listed = 0.0, False
-        self.refuses_plainly = False
+        self._refuses_plainly = False
         """Otherwise a mute server may only be down or overloaded."""
         self._has_answered = False
         self._first_inquiry: Task[bool] | None = None
@@ -123,7 +123,7 @@ class Questions:
         A fork of Synapse may have any name, but it answers questions.
         """
         return self._keeps_all or (
-            self.is_mute and self.refuses_plainly and self._is_other_software()
+            self.is_mute and self._refuses_plainly and self._is_other_software()
         )
 
     def _is_other_software(self) -> bool:
@@ -211,7 +211,7 @@ class Questions:
         return True
 
     def _note_mute(self, for_s: float, *, is_plain: bool) -> None:
-        self._mute_until, self.refuses_plainly = monotonic_s() + for_s, is_plain
+        self._mute_until, self._refuses_plainly = monotonic_s() + for_s, is_plain
 
     async def _inquire(self, event: Event, was_pushed: bool) -> Answer:
         room_id, event_id, date = event.room_id, event.event_id, event.origin_server_ts

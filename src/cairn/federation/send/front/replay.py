@@ -8,11 +8,13 @@ from itertools import count
 from cairn.federation.send.front.parcels import Context, Parcel, in_order, tracked
 from cairn.federation.send.front.questions import Questions
 from cairn.federation.send.front.transmitter import rest_after
-from cairn.federation.send.front.window import BLIND_S
 from cairn.federation.send.shard.catch_up import missed_events
 from cairn.federation.send.shard.doubts import due_doubts, end_doubts
 from cairn.rooms.outbox.debts import Versions, has_only_doubts, pay
 from cairn.rooms.outbox.outbound_rows import Pdu
+
+BLIND_S = 0.03
+"""For each repeat, as no answer says when it has left the server's queue."""
 
 
 @dataclass

@@ -21,7 +21,7 @@ from cairn.federation.send.front.parcels import Context, Parcel, mark_delivered,
 from cairn.federation.send.front.questions import Questions, for_one_listing
 from cairn.federation.send.front.transmitter import rest_after
 from cairn.federation.send.shard.catch_up import PULLED_EVENTS, ancestors_of, is_cut_off, who_is_out
-from cairn.federation.send.shard.doubts import note_blind_doubts, note_doubts
+from cairn.federation.send.shard.doubts import note_doubts
 from cairn.federation.send.shard.pulls import order_pulls
 from cairn.rooms.outbox.outbound_rows import FROM_LEVEL, Pdu
 from cairn.runtime.backoff import Backoff
@@ -37,8 +37,6 @@ newest, it pulls the ten before it, and so loses none."""
 WARY_S = 600.0
 AUDIT_EVENTS, AUDIT_S = 32, 10.0
 """The server is asked once so many are unconfirmed, or the oldest has been for so long."""
-BLIND_S = 0.03
-"""For each event that goes with no answer to say when it has left the server's queue."""
 POLL = Backoff(0.05, 1.0, factor=1.5)
 UNHURRIED_POLL = 5
 """The step of `POLL` between rooms in which nothing waits. Others begin by their batch's size."""
@@ -165,14 +163,13 @@ class Window:
         return len(batch)
 
     async def _pass_blindly(self, batch: list[Pdu]) -> None:
-        """Waiting for a server that answers no question would teach nothing."""
+        """Waiting for a server that answers no question would teach nothing.
+
+        The repeats of what is in doubt are slow enough to mend what its full queue drops now.
+        """
         if not await self._has_parted(batch):
-            level = self._context.front.cluster.view.level
-            is_blind = self._questions.refuses_plainly and level >= FROM_LEVEL
-            note = note_blind_doubts if is_blind else note_doubts
             names = batch[0].event.room_id, self._questions.server
-            await self._context.call(note, *names, [pdu.number for pdu in batch])
-            await sleep(BLIND_S * len(batch))
+            await self._context.call(note_doubts, *names, [pdu.number for pdu in batch])
 
     async def _step_aside(self, unshown: list[Pdu]) -> None:
         """Later events will cite these, so from here on our answers to pulls keep the order."""

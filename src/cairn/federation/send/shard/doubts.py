@@ -1,7 +1,8 @@
-"""Events that a server holds, but has not shown to be in its timeline.
+"""Events that a server has taken, but has not shown to be in its timeline.
 
-Synapse may hold one only as another's parent, and a push then puts it in the timeline. So each
-stays owed, and is pushed again whenever its age has doubled. It holds up no other event.
+Synapse may hold one only as another's parent, or have dropped it behind a proxy that hides our
+questions. A push then puts it in the timeline. So each stays owed, and is pushed again whenever its
+age has doubled. It holds up no other event, and cuts keep it as they do for an absent server.
 """
 
 from sys import maxsize
@@ -24,21 +25,11 @@ from cairn.rooms.serving.viewer import Viewer
 @operation("doubts.note")
 def note_doubts(shard: Shard, room_id: str, server: str, numbers: list[int]) -> None:
     """These have just been pushed."""
-    _note(shard, room_id, server, numbers, is_blind=False)
-
-
-@operation("doubts.note_blind")
-def note_blind_doubts(shard: Shard, room_id: str, server: str, numbers: list[int]) -> None:
-    """The same, for a server that refuses every question. See `Doubt.is_blind`."""
-    _note(shard, room_id, server, numbers, is_blind=True)
-
-
-def _note(shard: Shard, room_id: str, server: str, numbers: list[int], is_blind: bool) -> None:
     room, now_ms = open_room(shard, room_id), aged_ms(shard)
     for number in numbers:
         if room and number and entry_or_copy(room, number):
             doubt = DOUBTS.get(shard, room_id, number, server)
-            doubt = doubt or Doubt(stamp_ms(shard), is_blind=is_blind)
+            doubt = doubt or Doubt(stamp_ms(shard))
             doubt.due_ms = now_ms + max(now_ms - doubt.since_ms, FIRST_REST_MS)
             DOUBTS.put(shard, room_id, number, server, value=doubt)
     if room and room.is_joined:
@@ -54,12 +45,15 @@ def end_doubts(shard: Shard, room_id: str, server: str, numbers: list[int]) -> N
 
 @operation("doubts.due")
 def due_doubts(shard: Shard, room_id: str, server: str, after: int) -> list[Pdu]:
-    """The next page of those to push again. It forgets any that it finds too old."""
+    """The next page of those to push again. It forgets any that is too old, or has no body."""
     room, pdus = open_room(shard, room_id), list[Pdu]()
     for number, doubt in doubts_of(shard, room_id, server, after):
         if room is None or doubt.since_ms < ago_ms(shard, OWED_FOR_MS):
             DOUBTS.delete(shard, room_id, number, server)
-        elif doubt.due_ms <= aged_ms(shard) and (entry := entry_or_copy(room, number)):
+        elif doubt.due_ms <= aged_ms(shard):
+            if (entry := entry_or_copy(room, number)) is None:
+                DOUBTS.delete(shard, room_id, number, server)
+                continue
             if RETURNS.get(shard, room_id, server) is None:  # So that it is served the copies.
                 RETURNS.put(shard, room_id, server, value=(maxsize, stamp_ms(shard)))
             event = Viewer(room, server).show(entry)

@@ -68,7 +68,6 @@ def answer_pull(
         return reading
     if len(reading.events) != limit:
         return reading
-    debts.note_drop(shard, room_id, server)
     offer = OFFERS.get(shard, room_id, server) or _unconfirmed(room, server, earliest, limit)
     if offer is None:
         return reading
