@@ -17,7 +17,7 @@
 
 **Tests.** `tests/actions/test_first_invites_to_a_slow_server.py` failed in three runs of three without the fix. `test_waiting_for_first_invites.py` has the cap. The script now passes.
 
-**Why `first-invite-follows-reply` stays.** An invite enters the room only when its server has signed it, which that server may put off for as long as it likes. Synapse's default rate alone takes 100 s for 40.
+**Why `first-invite-follows-reply` stayed in 0.7.0.** An invite enters the room only when its server has signed it, which that server may put off for as long as it likes. Synapse's default rate alone takes 100 s for 40.
 So a reply either has no bound, or can precede an invite. With no bound the client gives up and makes a second room. `test_first_invites_to_a_slow_server.py` has a cutover among 40 invites that do get through.
 
-**Since 0.8.0** local invites are [part of the first state](../first-invites.md), which also has the proof for remote ones.
+**Since 0.8.0** local invites are [part of the first state](../first-invites.md), and the wait for remote ones follows progress again. Its cap is on silence.

@@ -1,9 +1,9 @@
 """A server signs so slowly that a task sends one of a new room's invites beside the request."""
 
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 
+from cairn.services.rooms.first_invites import INVITES_AT_ONCE
 from tests.known_bugs.steps import pair
 from tests.moderation.moderating import ADMIN, Operator, newcomer
 from tests.rigs.basics import until
@@ -12,15 +12,15 @@ from tests.rigs.basics import until
 def test_a_new_room_has_its_invites_at_the_reply(world):
     far, home = world.gated(world.cairn()), world.cairn()
     world.start()
-    alice, guests = newcomer(home), [newcomer(far).id for _ in range(2)]
+    alice, guests = newcomer(home), [newcomer(far).id for _ in range(INVITES_AT_ONCE + 1)]
     asked, has_reply = [], threading.Event()
 
     def sign_slowly(request):
         """Each is answered only once the other front has had its chance to overtake it."""
         if "/invite/" in request.path:
             asked.append(request.path)
-            if request.path == asked[0]:
-                until(lambda: len(set(asked)) == 2, 20)
+            if request.path in asked[:INVITES_AT_ONCE]:
+                until(lambda: len(set(asked)) == len(guests), 20)
             else:
                 has_reply.wait(3)
 
@@ -29,7 +29,7 @@ def test_a_new_room_has_its_invites_at_the_reply(world):
     assert status == 200, reply
     state = alice.ok("GET", f"/rooms/{reply['room_id']}/state")
     has_reply.set()
-    assert sum(event["content"].get("membership") == "invite" for event in state) == 2
+    assert sum(event["content"].get("membership") == "invite" for event in state) == len(guests)
 
 
 def test_a_cutover_among_forty_invites_gives_one_room_with_them_all(world):
@@ -49,7 +49,6 @@ def test_a_cutover_among_forty_invites_gives_one_room_with_them_all(world):
                 has_moved.wait(120)
 
     far.gate.rule = hold_the_rest
-    began_at = time.monotonic()
     with ThreadPoolExecutor(1) as pool:
         creating = pool.submit(alice.once, "POST", "/createRoom", {"invite": guests}, timeout=240)
         try:
@@ -57,15 +56,8 @@ def test_a_cutover_among_forty_invites_gives_one_room_with_them_all(world):
             old.must("move", "cutover", "--force")
         finally:
             has_moved.set()
-    (status, reply), took_s = creating.result(), time.monotonic() - began_at
+    status, reply = creating.result()
     assert status == 200, reply
     assert alice.ok("GET", "/joined_rooms")["joined_rooms"] == [reply["room_id"]]
-
-    def invited():
-        members = alice.ok("GET", f"/rooms/{reply['room_id']}/members?membership=invite")["chunk"]
-        return sorted(event["state_key"] for event in members)
-
-    # The reply waits only so long for them. See `first-invite-follows-reply`.
-    if took_s >= 50:
-        until(lambda: invited() == sorted(guests), 120)
-    assert invited() == sorted(guests)
+    members = alice.ok("GET", f"/rooms/{reply['room_id']}/members?membership=invite")["chunk"]
+    assert sorted(event["state_key"] for event in members) == sorted(guests)

@@ -14,6 +14,7 @@ from cairn.accounts.registration_tokens import HOME
 from cairn.accounts.users import ACCOUNTS, Account
 from cairn.cluster.tasks.queue import unfinished_tasks
 from cairn.cluster.tasks.runner import _RUNNERS
+from cairn.federation.errors import Refused
 from cairn.protocol.errors import MatrixError, forbidden, retry_later
 from cairn.rooms.actions import founding
 from cairn.rooms.actions.aliases import read_alias
@@ -33,12 +34,14 @@ from tests.rigs.local import LocalCluster
 
 GUESTS, NEW, OTHER = ["@a:cairn.test", "@b:cairn.test"], "@new:cairn.test", "@other:cairn.test"
 ONE_AT_A_TIME = limits.Rate(1, 1)
+BUSY = Refused("far.test", 429, {})
 WISH = NewRoom(room_alias_name="hall", invite=GUESTS)
 
 
 @pytest.fixture
 async def front(tmp_path, monkeypatch):
     """Its guests stand in for other servers' users, whose invites follow the first state."""
+    monkeypatch.setattr(first_invites, "INVITES_AT_ONCE", 1)
     monkeypatch.setattr(creation, "_local_invites", AsyncMock(return_value={}))
     async with LocalCluster(tmp_path, shards=1) as local:
         for user_id in ADA, *GUESTS:
@@ -63,7 +66,7 @@ async def memberships(front):
 async def test_invites_outlive_their_front_and_undo_no_kick(front):
     front.before[change_other_membership] = die
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr("cairn.services.rooms.first_invites.CALL_PATIENCE_S", 0.5)
+        patch.setattr(first_invites, "SILENCE_S", 0.5)
         patch.setattr("cairn.rooms.actions.first_invites.monotonic_s", lambda: -60)
         room_id = await create_room(front, ADA, WISH)
     for membership in "invite", "leave":
@@ -95,7 +98,7 @@ async def test_invites_past_a_burst_are_sent_at_once_and_the_next_room_waits(fro
 def put_off_until(front, is_taken):
     async def call(operation, *arguments, real=front.call):
         if operation is change_other_membership and not is_taken(arguments[2]):
-            raise retry_later("Busy", 1000)
+            raise BUSY
         return await real(operation, *arguments)
 
     front.cluster.call = call
@@ -104,7 +107,8 @@ def put_off_until(front, is_taken):
 @pytest.fixture
 def no_head_start(monkeypatch):
     monkeypatch.setattr("cairn.rooms.actions.first_invites.HEAD_START_S", 0)
-    monkeypatch.setattr(first_invites, "POLL_S", 0)
+    monkeypatch.setattr(first_invites, "POLL_S", 0.005)
+    monkeypatch.setattr(first_invites, "SILENCE_S", 0.5)
 
 
 async def test_an_invite_that_is_put_off_is_never_given_up(front, no_head_start):
@@ -134,9 +138,10 @@ async def test_a_kick_of_the_creator_ends_only_an_invite_that_another_server_has
 
 
 async def test_a_leave_waits_for_invites_that_are_put_off(front, no_head_start):
-    answers = iter([False, False, True, False, True])
+    put_off_until(front, lambda _: False)
+    room_id, answers = await create_room(front, ADA, WISH), iter([False, True, False, True])
     put_off_until(front, lambda _: next(answers))
-    await invite_before_leaving(front, await create_room(front, ADA, WISH), ADA)
+    await invite_before_leaving(front, room_id, ADA)
     assert await memberships(front) == ["invite", "invite"]
 
 
@@ -201,7 +206,8 @@ async def test_a_large_first_state_outlives_its_request(front, no_head_start, mo
 
 async def test_an_invite_that_is_put_off_keeps_nobody_in_the_room(front, monkeypatch):
     monkeypatch.setattr(first_invites, "LEAVING_PATIENCE_S", 1)
-    front.answers[change_other_membership] = Mock(side_effect=retry_later("Busy", 1000))
+    monkeypatch.setattr(first_invites, "SILENCE_S", 1)
+    front.answers[change_other_membership] = Mock(side_effect=BUSY)
     room_id = await create_room(front, ADA, WISH)
     await invite_before_leaving(front, room_id, ADA)
 
