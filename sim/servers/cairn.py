@@ -193,9 +193,10 @@ class Cairn(Homeserver):
 
     def is_up(self, earlier_bytes: int = 0) -> bool:
         """Whether `cairn up` has said so, which it does once `cairn status` would say "ready"."""
-        self.programs.living()  # Remember the nodes now, in case `cairn up` dies before them.
         said = self.log.read_bytes()[earlier_bytes:]
-        return b"Cairn is ready" in said or b"Standing by" in said
+        if is_up := b"Cairn is ready" in said or b"Standing by" in said:
+            self.programs.living()  # Remember the nodes now, in case `cairn up` dies before them.
+        return is_up
 
     def _signal(self, nodes: tuple[Node, ...], number: int) -> list[psutil.Process]:
         """Signal the nodes' groups, but only groups that hold a process of ours."""
