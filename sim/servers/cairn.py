@@ -127,12 +127,12 @@ class Cairn(Homeserver):
 
     def wait_ready(self, timeout_seconds: float = 120.0) -> None:
         if not self._can_watch:
-            wait_until(self._is_ready, self._up, self.log, timeout_seconds)
+            wait_until(self.is_ready, self._up, self.log, timeout_seconds)
             return
         with contextlib.closing(watch_status([self._program], self.data)) as reports:
             wait_until(lambda: next(reports)["ready"], self._up, self.log, timeout_seconds)
 
-    def _is_ready(self) -> bool:
+    def is_ready(self) -> bool:
         try:
             return bool(self.status()["ready"])
         except LaunchError:

@@ -10,12 +10,12 @@ from typing import NamedTuple
 RECORDED = Path(__file__).parent / "costs.tsv"
 LONGEST_NAME = 200
 
-HEADROOM = 1.25
+HEADROOM = 1.15
 """A test is given this many times the cores that it uses on average. Its load comes in bursts, and
 on a full machine its timeouts would expire for no fault of Cairn's."""
 TRIALS = ("tests/faults/", "tests/overload/", "tests/scenarios/", "tests/upgrade/")
 """These judge how long a cluster takes under load. They run first, together, with more headroom."""
-TRIAL_HEADROOM = 1.75
+TRIAL_HEADROOM = 1.6
 LEAST_CORES = 2 / 3
 """Even for a test that mostly waits. This also sets the number of workers."""
 LONG_S = 10.0

@@ -28,8 +28,7 @@ def main() -> None:
     plan: list[tuple[str, list[int], list[int]]] = json.loads(os.environ.pop(PLAN_VARIABLE))
     load_features()
     modules = [importlib.import_module(name) for name, _, _ in plan]
-    gc.collect()
-    gc.freeze()
+    gc.freeze()  # Collecting first would take a fifth of the time, to free 0.5% of the objects.
     everyones = {each for _, streams, listeners in plan for each in (*streams, *listeners)}
     for module, (name, streams, listeners) in zip(modules, plan, strict=True):
         if pid := os.fork():
