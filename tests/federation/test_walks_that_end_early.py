@@ -44,14 +44,14 @@ async def chain(scene, monkeypatch):
     return events
 
 
-def walk(scene, served, trail=None, asked=None):
+def walk(scene, served, trail=None, asked=None, size=PAGE):
     ids = [event.event_id for event in served]
 
     async def fetch(wanted):
         (event_id,) = wanted
         if asked is not None:
             asked.append(event_id)
-        return served[: ids.index(event_id) + 1][-PAGE:] if event_id in ids else []
+        return served[: ids.index(event_id) + 1][-size:] if event_id in ids else []
 
     def take(*page):
         return scene.run(lambda shard: take_page(shard, scene.room_id, "a.test", ids[-2], *page))
@@ -110,8 +110,13 @@ async def test_the_withheld_parent_goes_ahead_of_the_shown_message(scene, chain,
 async def test_an_ancestor_beyond_the_longest_walk_moves_once_it_is_linked(
     scene, chain, monkeypatch
 ):
+    def hold_up_others(room):
+        backlog = room.shard.local(Inbox).backlogs[room.room_id]
+        backlog.stop_waiting_for(backlog.holes[chain[-2].event_id].walk)
+
+    await in_room(scene, hold_up_others)
     with monkeypatch.context() as patch:
-        patch.setattr(long_walk, "MAX_PAGES", 2)
+        patch.setattr(long_gaps, "MAX_PAGES", 2)
         assert await walk(scene, chain) is Page.DEAD_END
     await show_last(scene, chain)
     await scene.push("a.test", chain[0])

@@ -13,10 +13,23 @@ from cairn.rooms.inbox.hold import Hold
 from cairn.runtime import clock
 
 FIRST_STRIDE = 20
-LONGEST_WALK_S = 600.0
-"""For which a server can hold up the messages behind a gap, by giving ever more ancestors."""
-LONGEST_STEP_S = 60.0
-"""No step counts for more, so that an outage does not use up a walk's time."""
+CHECK_WALK_EVERY_S = 600.0
+
+
+@dataclass(slots=True, eq=False)
+class Walk:
+    """The way back through a gap. It passes from a hole to its event, and on to that one's holes.
+
+    Messages wait for as long as it advances, since only its end shows what goes ahead of them.
+    But it may have no end, so a server's messages wait only if that server has the events too.
+    """
+
+    checked_at: float = field(default_factory=clock.monotonic_s)
+    last_given: str = ""
+    holds_up_others: bool = False
+    """A server whose events wait behind it has not given what the walk had reached."""
+    pages: int = 0
+    """Those that it has passed since then, without storing them."""
 
 
 @dataclass(slots=True, eq=False)
@@ -37,8 +50,8 @@ class Waiter:
     """The place that its earliest descendant had when its parents were last told."""
     leads_to: tuple[str, ...] = ()
     """Missing events that descend from it, by links that a walk has passed and not stored."""
-    walked_s: float = 0.0
-    """How long the walk back to it took. The holes that it opens count on from there."""
+    walk: Walk | None = None
+    """The one that brought it."""
 
 
 @dataclass(slots=True, eq=False)
@@ -74,8 +87,7 @@ class Hole:
     """Whether moderators' servers have said that it hides no removal. None until they are asked."""
     jammed_since: float | None = None
     """Since when not even the oldest of its missing ancestors has found space."""
-    walked_s: float = 0.0
-    """How long the walk had taken at `since`."""
+    walk: Walk = field(default_factory=Walk)
     _heard_s: float = 0.0
     _heard_since: float | None = None
 
@@ -84,11 +96,6 @@ class Hole:
         """Its age, without the time in which this server could not ask or could hear nobody."""
         since = self._heard_since
         return self._heard_s + (0.0 if since is None else clock.monotonic_s() - since)
-
-    @property
-    def walk_s(self) -> float:
-        """How long the walk has taken by now."""
-        return self.walked_s + min(clock.monotonic_s() - self.since, LONGEST_STEP_S)
 
     def is_denied_by(self, server: str) -> bool:
         """Only the origin is asked for a state, so its no counts for others that were no help."""
@@ -119,7 +126,7 @@ class Backlog:
         """`on_due` is called for a new hole, and for one that is no longer behind waiters.
 
         `on_stuck` is called when an event begins to wait while there are dead ends, or overdue
-        holes.
+        holes, and when a walk is due for a check.
         """
         self.room_id = room_id
         self.waiters: dict[str, Waiter] = {}
@@ -129,6 +136,8 @@ class Backlog:
         self.links = 0
         self.dead_ends: set[Hole] = set()
         """Holes that some server has refused to fill. They may have been closed since."""
+        self.long_walks: set[Walk] = set()
+        """Those that are due for a check."""
         self.shown: dict[Waiter, Hole] = {}
         """The waiters that members can read already, oldest first, and what each is behind."""
         self.offered_at = -inf
@@ -149,7 +158,7 @@ class Backlog:
         if (waiter := self.waiters.get(event_id)) is None:
             waiter = self.waiters[event_id] = Waiter(event_id, [], [])
             if hole := self.holes.pop(event_id, None):
-                waiter.walked_s = hole.walk_s
+                waiter.walk = hole.walk
         if (origin, depth) not in waiter.copies:
             waiter.copies.append((origin, depth))
         return waiter
@@ -167,11 +176,10 @@ class Backlog:
             if event_id not in stale:
                 self.children.setdefault(event_id, []).append(waiter)
             if event_id not in self.waiters and event_id not in self.holes:
-                hole = Hole(self.room_id, event_id, origin, walked_s=waiter.walked_s)
+                hole = Hole(self.room_id, event_id, origin, walk=waiter.walk or Walk())
                 opened.append(self.holes.setdefault(event_id, hole))
                 self._on_due(hole)
-                if hole.walked_s >= LONGEST_WALK_S:
-                    self.note_overdue(hole)
+                self._note_step(hole, waiter.event_id)
         for event_id in stale:
             if event_id not in waiter.lacks:
                 self._unlink(waiter, event_id)
@@ -236,13 +244,20 @@ class Backlog:
         hole.start_afresh()
         self._overdue.discard(hole)
 
-    def note_page(self, hole: Hole) -> None:
+    def note_page(self, hole: Hole, given: str) -> None:
         """A server has given more of the event's ancestors, and the hole stays open."""
-        if (walk_s := hole.walk_s) >= LONGEST_WALK_S:
-            self.note_overdue(hole)
-        else:
-            hole.walked_s = walk_s
+        if not hole.walk.holds_up_others:
             self.note_supplied(hole)
+        self._note_step(hole, given)
+
+    def holes_of(self, walk: Walk) -> list[Hole]:
+        return [hole for hole in self.holes.values() if hole.walk is walk]
+
+    def stop_waiting_for(self, walk: Walk) -> None:
+        """It goes on, and what it brings is placed ahead of the messages that are now shown."""
+        walk.holds_up_others = True
+        for hole in self.holes_of(walk):
+            self.note_overdue(hole)
 
     def overdue(self) -> list[Hole]:
         self._overdue = {hole for hole in self._overdue if self.holes.get(hole.event_id) is hole}
@@ -271,6 +286,16 @@ class Backlog:
                     seen.add(child.event_id)
                     pending.append(child.event_id)
                     yield child
+
+    def _note_step(self, hole: Hole, given: str) -> None:
+        walk = hole.walk
+        walk.last_given = given or walk.last_given
+        if walk.holds_up_others:
+            self.note_overdue(hole)
+        elif walk.last_given and clock.monotonic_s() >= walk.checked_at + CHECK_WALK_EVERY_S:
+            walk.checked_at = clock.monotonic_s()
+            self.long_walks.add(walk)
+            self._on_stuck()
 
     def _unlink(self, waiter: Waiter, event_id: str) -> None:
         self.children[event_id].remove(waiter)

@@ -1,12 +1,15 @@
 """Walking back through a gap that does not fit the inbox, and then forwards. See `long_gaps`."""
 
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
+from cairn.federation.errors import RemoteError
+from cairn.federation.fetch.front.source import Source
 from cairn.federation.fetch.shard.long_gaps import Page
 from cairn.protocol.events import Event
 
-MAX_PAGES = 100_000
-"""Bounds a walk's memory, which is two IDs for each page, and ends a chain that has no end."""
+REMEMBERED_PAGES = 100_000
+"""Of each run this long only the first is remembered. The rest is walked again in its turn."""
 
 Fetch = Callable[[dict[str, str]], Awaitable[list[Event]]]
 Take = Callable[[str, list[Event], bool], Awaitable[tuple[Page, dict[str, str]]]]
@@ -29,11 +32,25 @@ async def walk(
     return await _follow(trail, fetch, take)
 
 
+async def all_give(sources: list[Source], event_id: str) -> bool:
+    """Raises `RemoteError` if one is silent. See `Walk` in `inbox.backlog`."""
+    for source in sources:
+        with suppress(RemoteError):
+            if await source.events([event_id]):
+                continue
+        if not any(each.event_id == event_id for each in await source.history([event_id], 1)):
+            return False
+    return True
+
+
 async def _follow(trail: Trail, fetch: Fetch, take: Take) -> Page:
     hole_id, tried = trail[0][0], {wanted for wanted, _ in trail}
+    starts = 1
     while trail:
-        if len(tried) > MAX_PAGES:
-            return Page.DEAD_END
+        starts = min(starts, len(trail))
+        if len(tried) > starts + REMEMBERED_PAGES:
+            del trail[starts:-1]
+            starts, tried = len(trail), {wanted for wanted, _ in trail}
         wanted, child = trail[-1]
         events = await fetch({wanted: child})
         if not events and wanted == hole_id:

@@ -10,7 +10,7 @@ from cairn.federation.fetch.shard.gaps import Step, Survey, further_sources, sur
 from cairn.federation.fetch.shard.releasing import release_later
 from cairn.federation.fetch.shard.successions import UNANSWERED, Crossed
 from cairn.rooms.inbox.arrivals import arrival_in
-from cairn.rooms.inbox.backlog import FIRST_STRIDE, Backlog, Hole, Waiter
+from cairn.rooms.inbox.backlog import FIRST_STRIDE, Backlog, Hole, Waiter, Walk
 from cairn.rooms.inbox.built_on import copy_of
 from cairn.rooms.inbox.escorts import Escorted
 from cairn.rooms.inbox.inbox import Inbox
@@ -79,6 +79,8 @@ class Errand(msgspec.Struct):
     """Merges at which `others` are asked for the state. See `merges`."""
     question: moderators.Question | None = None
     unanswered: Crossed | None = None
+    walked_to: str = ""
+    """An event that each of `others` is asked for. 0.7.0 ignores it, and so answers `REFUSED`."""
 
 
 def plan_second_opinion(room: Room, tries: int) -> Errand | None:
@@ -95,6 +97,17 @@ def plan_second_opinion(room: Room, tries: int) -> Errand | None:
 def plan_vouching(room: Room) -> Errand | None:
     question = moderators.question_for(room)
     return Errand(room.room_id, "", survey_of(room), question=question) if question else None
+
+
+def plan_walk_check(room: Room, walk: Walk) -> Errand | None:
+    """None if nothing waits behind it any more. Pauses."""
+    backlog, origins = room.shard.local(Inbox).backlogs.get(room.room_id), set[str]()
+    for heir in backlog.heirs(hole.event_id for hole in backlog.holes_of(walk)) if backlog else ():
+        origins.update(origin for origin, _ in heir.copies)
+        room.shard.pause()
+    if not (servers := [each for each in origins if is_allowed(room, each)]):
+        return None
+    return Errand(room.room_id, "", survey_of(room), others=servers, walked_to=walk.last_given)
 
 
 def _turn(names: list[str], tries: int, count: int) -> list[str]:

@@ -30,6 +30,7 @@ from cairn.federation.fetch.shard.fetch_plans import (
     plan_fetch,
     plan_second_opinion,
     plan_vouching,
+    plan_walk_check,
     ripe_at,
 )
 from cairn.federation.fetch.shard.merges import DOUBTED
@@ -40,7 +41,7 @@ from cairn.federation.fetch.shard.successions import UNANSWERED
 from cairn.federation.verify.shard.left_out_store import TALLIES, rooms_with_left_out
 from cairn.net.rpc.connection import Connection, pack
 from cairn.protocol.errors import MatrixError
-from cairn.rooms.inbox.backlog import Hole
+from cairn.rooms.inbox.backlog import Backlog, Hole, Walk
 from cairn.rooms.inbox.escorts import Escort, Escorted
 from cairn.rooms.inbox.inbox import NO_ORIGIN, Inbox
 from cairn.rooms.registry import require_room
@@ -48,6 +49,7 @@ from cairn.rooms.room import Room
 from cairn.runtime import clock
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.errors import Unavailable
+from cairn.runtime.randomness import chance
 
 logger = logging.getLogger(__name__)
 
@@ -152,6 +154,9 @@ class Errands:
         for room_id in news.stuck:
             self._ask_to_bypass(room_id, False)
             self._ask_to_show(room_id)
+            backlog = self._inbox.backlogs.get(room_id)
+            while backlog and backlog.long_walks:
+                self._shard.tasks.spawn(self._check_walk(backlog, backlog.long_walks.pop()))
         while self._timers and self._timers[0][0] <= clock.monotonic_s():
             heapq.heappop(self._timers)[2]()
 
@@ -340,6 +345,21 @@ class Errands:
         if when < hole.overdue_at:
             hole.overdue_at = when
             self._at(when, on_overdue)
+
+    async def _check_walk(self, backlog: Backlog, walk: Walk) -> None:
+        """The waiting goes on if each server with events behind it has what it has reached."""
+        silent_at = clock.monotonic_s() + stranding.AFTER_SILENCE_S
+        while errand := await self._plan(backlog.room_id, partial(plan_walk_check, walk=walk)):
+            if (answer := await self._send(errand)) is Answer.HELPED:
+                # One of them may give the rest faster.
+                for hole in backlog.holes_of(walk)[:1]:
+                    self._ask_other(hole, chance.choice(errand.others))
+                return
+            is_silent = answer is not Answer.INTERRUPTED and clock.monotonic_s() >= silent_at
+            if answer is Answer.REFUSED or is_silent:
+                backlog.stop_waiting_for(walk)
+                return
+            await asyncio.sleep(LONGEST_BYPASS_REST_S)
 
     def _ask_to_show(self, room_id: str) -> None:
         if room_id not in self._showing:

@@ -21,13 +21,16 @@ from cairn.rooms.registry import require_room
 from cairn.rooms.room import Room
 from cairn.runtime import clock
 
+MAX_PAGES = 100_000
+"""For a walk that holds up others. State events wait for its end, and it may have none."""
+
 
 class Page(enum.Enum):
     TAKEN = enum.auto()
     LACKS_PARENTS = enum.auto()
     MUST_WAIT = enum.auto()
     DEAD_END = enum.auto()
-    """Something older is withheld, and no space has come free for a minute."""
+    """Something older is withheld, and no space has come free for a minute. Or see `MAX_PAGES`."""
     UNWANTED = enum.auto()
 
 
@@ -50,13 +53,16 @@ def take_page(
     backlog, aside = inbox.backlogs.get(room_id), shard.local(Escorted).event_ids
     if backlog is None or (hole := backlog.holes.get(hole_id)) is None:
         return Page.UNWANTED, {}
-    if not _is_jammed(hole):
-        backlog.note_page(hole)
+    if hole.walk.pages >= MAX_PAGES:
+        hole.walk.pages = 0
+        return Page.DEAD_END, {}
     offered = {
         event.event_id: event
         for event in events
         if event.event_id not in aside and not stays_refused(room, event)
     }
+    if not _is_jammed(hole):
+        backlog.note_page(hole, wanted if wanted in offered else "")
     needed = [event for event, _ in needed_among(room, offered, [wanted])]
     room.note_fetched(needed)
     left = judge_at_once(room, origin, needed, [hole_id], ahead_of=hole_id)
@@ -71,6 +77,7 @@ def take_page(
         and not inbox.dropped_behind(room_id, parent)
     }
     if parents and not is_oldest:
+        hole.walk.pages += hole.walk.holds_up_others
         _note_descent(room, hole, left)
         return Page.LACKS_PARENTS, parents
     fits = _hold_oldest(room, origin, hole, left)

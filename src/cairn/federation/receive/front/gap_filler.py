@@ -19,7 +19,7 @@ from cairn.cluster.duties import Duties
 from cairn.cluster.front import Front, standing
 from cairn.federation.errors import RemoteError
 from cairn.federation.fetch.front.forgotten_senders import recover_targets
-from cairn.federation.fetch.front.long_walk import Trail, walk
+from cairn.federation.fetch.front.long_walk import Trail, all_give, walk
 from cairn.federation.fetch.front.rechecking import ask_about_old_edges, recheck
 from cairn.federation.fetch.front.source import KEY_PATIENCE_S, Source
 from cairn.federation.fetch.front.successions import ask_about_extremities
@@ -134,6 +134,8 @@ class _Run:
             if errand.survey and errand.question:
                 sources = self._sources(errand.question.servers)
                 has_helped = await all_vouch(self._front, sources, self._room_id, errand.question)
+            elif errand.survey and errand.walked_to:
+                has_helped = await all_give(self._sources(errand.others), errand.walked_to)
             elif errand.survey and (errand.doubted or errand.unanswered):
                 has_helped = all([await self._revise_merges(), await self._ask_again()])
             elif errand.survey:
