@@ -28,7 +28,7 @@ A denial now needs the server's own no to an event or a state, with no passing f
 
 At half, only descendants of the denied parent get errors. The sender's other events in that room use half of its overdraft.
 
-**Cost.** Whoever keeps a share full holds up each server that sends an event which must wait in it, for as long as it is full. One filling can last 30 days. For the strangers' share that takes four server names and a room that they can name, and it holds up only a server that sends such an event to a room that it is not in. The operator can raise the share, and nothing is lost meanwhile. Letting a server that is in some other room of ours draw on the inbox would spare nearly all of those, and is not built.
+**Cost.** Whoever kept a share full then held up each server that sent an event which had to wait in it, for 30 days with one filling. [Waiting in memory](waiting-without-space.md) ended that for a server that gives what its events lack.
 
 ## Why a 429 holds up a server's other rooms
 

@@ -101,6 +101,21 @@ async def test_all_outsiders_together_have_one_share(cairn, scene, peers):
     await free(cairn, *outsiders)
 
 
+async def test_a_full_share_holds_up_no_server_whose_join_has_yet_to_come(cairn, scene, peers):
+    outsiders = [await silent_server(peers) for _ in range(6)]
+    for each in outsiders:
+        await bytes_taken(peers.link(each), lambda each=each: orphan(scene, each.signer))
+    late = await peers.add_server()
+    newcomer = Scene(scene.alice, late, peers.link(late), scene.room, late.user("new"))
+    newcomer.join("new")
+    said = [newcomer.say(junk()["body"] * 2) for _ in range(30)]
+    newcomer.link.patience_seconds = 30
+    assert await newcomer.link.send(said[9::10]) == {}
+    shown = [event["event_id"] for event in await scene.alice.history(scene.room.id)]
+    assert shown[-30:] == [event.id for event in said]
+    await free(cairn, *outsiders)
+
+
 async def test_members_that_fill_the_inbox_leave_space_for_the_rest(cairn, scene, peers):
     hogs, taken = [await silent_server(peers) for _ in range(2)], 0
     scene.peer.refused |= HISTORY_ENDPOINTS

@@ -16,7 +16,7 @@ from cairn.federation.fetch.shard.gaps import Stashed, Step, stash
 from cairn.federation.receive.shard.receiving import receive_events
 from cairn.net.rpc.connection import pack
 from cairn.protocol.errors import MatrixError
-from cairn.rooms.inbox import inbox
+from cairn.rooms.inbox import expiry, inbox
 from cairn.rooms.inbox.inbox import EVENTS, Inbox
 from cairn.rooms.model import Verdict
 from cairn.rooms.registry import require_room
@@ -267,13 +267,13 @@ async def test_a_new_owner_finds_the_holes_again(scene):
 
 
 async def test_what_has_waited_too_long_is_dropped_and_asked_for_again(scene, monkeypatch):
-    monkeypatch.setattr(inbox, "is_crowded", lambda *_: True)
+    monkeypatch.setattr(expiry, "is_crowded", lambda *_: True)
     missing, old, new = await scene.set(3)
     await scene.push("a.test", old)
     await asyncio.sleep(0.01)
     between_ms = clock.now_ms()
     await scene.push("a.test", new)
-    await scene.run(lambda shard: shard.local(Inbox).expire(old.room_id, "a.test", between_ms))
+    await scene.run(lambda shard: expiry.expire(shard, old.room_id, "a.test", between_ms))
     await eventually(lambda: ("a.test", old.event_id) in scene.asked())
     assert await scene.pull("a.test", old, missing, old)
     await scene.reaches(new)

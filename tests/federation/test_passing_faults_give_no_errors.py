@@ -12,7 +12,7 @@ from cairn.federation.fetch.shard.gaps import Survey
 from cairn.federation.receive.front import gap_filler
 from cairn.federation.verify.front.reserving import NoSpace
 from cairn.protocol.errors import MatrixError, retry_later
-from cairn.rooms.inbox import inbox
+from cairn.rooms.inbox import expiry
 from cairn.rooms.inbox.inbox import DEAD_END, Inbox
 from cairn.rooms.model import Missing
 from cairn.rooms.registry import require_room
@@ -133,7 +133,7 @@ async def test_a_strangers_event_outlasts_its_lifetime_while_there_is_space(scen
     branch = await branch_in(scene, None)
     missing, event = branch.say(CAROL), branch.say(CAROL)
     await scene.push("new.test", event)
-    monkeypatch.setattr(inbox, "LIFETIME_MS", -3_600_000)
+    monkeypatch.setattr(expiry, "LIFETIME_MS", -3_600_000)
     await scene.run(expire_all)
     await scene.push("a.test", missing)
     await is_shown(scene, event)

@@ -8,7 +8,7 @@ from cairn.federation.fetch.shard.fetch_plans import Answer
 from cairn.federation.fetch.shard.gaps import Stashed
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.operations import compact_room
-from cairn.rooms.inbox import inbox
+from cairn.rooms.inbox import expiry, inbox
 from cairn.rooms.inbox.inbox import DEAD_END, EVENTS, Inbox
 from cairn.rooms.intake import stranded
 from cairn.rooms.model import Verdict
@@ -258,9 +258,9 @@ async def test_what_nobody_has_seen_outlasts_its_lifetime_unless_space_is_short(
     redaction = aside.event(CAROL, "m.room.redaction", {"redacts": redacted.event_id})
     await scene.push("a.test", name, redacted, shown, redaction)
     await is_shown(scene, shown)
-    monkeypatch.setattr(inbox, "LIFETIME_MS", -3_600_000)
+    monkeypatch.setattr(expiry, "LIFETIME_MS", -3_600_000)
     if is_crowded:
-        monkeypatch.setattr(inbox, "is_crowded", lambda *_: True)
+        monkeypatch.setattr(expiry, "is_crowded", lambda *_: True)
     await scene.run(expire_all)
     left = await scene.run(lambda s: list(s.local(Inbox).events(scene.room_id, "a.test")))
     assert [event.event_id for event in left] == ([] if is_crowded else [name.event_id])
@@ -363,7 +363,7 @@ async def test_they_are_judged_however_they_left_the_inbox(scene, monkeypatch, w
     if way == "an ACL":
         await in_room(scene, deny)
     elif way == "age":
-        monkeypatch.setattr(inbox, "LIFETIME_MS", -3_600_000)
+        monkeypatch.setattr(expiry, "LIFETIME_MS", -3_600_000)
         await scene.run(expire_all)
     else:
         await scene.run(lambda shard: shard.local(Inbox)._drop_shown(scene.room_id))

@@ -3,7 +3,7 @@
 import pytest
 
 from cairn.rooms.compaction.operations import compact_room, verify_room
-from cairn.rooms.inbox import built_on, inbox
+from cairn.rooms.inbox import built_on, expiry, inbox
 from cairn.rooms.model import Verdict
 from tests.federation.test_inbox_trays import verdicts
 from tests.federation.test_stranded_messages import (  # noqa: F401
@@ -80,7 +80,7 @@ async def test_one_that_a_cut_keeps_is_still_judged(scene, monkeypatch):
     await is_shown(scene, said)
     await set_state(scene, "m.room.pinned_events", {"pinned": [first.event_id, said.event_id]})
     await scene.run(lambda shard: compact_room(shard, scene.room_id, 0))
-    monkeypatch.setattr(inbox, "LIFETIME_MS", -3_600_000)
+    monkeypatch.setattr(expiry, "LIFETIME_MS", -3_600_000)
     await scene.run(expire_all)
     await scene.push("b.test", ban)
     await is_rejected(scene, said)

@@ -19,6 +19,7 @@ BOUNDED_OTHERWISE = {
     "net/http/turns.py": "One entry for each connection.",
     "services/accounts/authenticator.py": "It evicts by the limit of its own class.",
     "services/sync/shelf.py": "Each session has a reservation.",
+    "rooms/inbox/unsaved.py": "Each event has a reservation.",
     "rooms/ephemeral/receipts.py": "Writes that are waiting, which are flushed at a fixed count.",
     "cluster/shard/late_calls.py": "A fixed count of hashes. It must know when it last forgot one.",
     "protocol/signing.py": "A few thousand decoded keys, of under 500 bytes each.",

@@ -9,6 +9,7 @@ import importlib
 
 FEATURES = {
     "rooms": (
+        "rooms.inbox.expiry",
         "rooms.indexers",
         "api.client.finding_rooms",
         "api.client.history",

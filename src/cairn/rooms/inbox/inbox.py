@@ -2,52 +2,46 @@
 
 Each room has a tray for each origin, and `quotas` bounds what an origin may hold. What the events
 lack is kept in the room's `Backlog`, which a new owner rebuilds from the trays. `releasing` judges
-them, and `fetch_requests` has the rest fetched.
+them, and `fetch_requests` has the rest fetched. A tray also has what waits `unsaved`.
 """
 
 import asyncio
-import logging
+import heapq
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from functools import partial
+from operator import attrgetter
 
 import msgspec
 
 from cairn.cluster.budget.reservations import (
     charge,
-    deletes,
     held,
-    is_crowded,
     most_for_one,
     release,
 )
-from cairn.cluster.shard.ages import ago_ms, stamp_ms
-from cairn.cluster.shard.budget_classes import DAY_MS, INBOX, STRANGERS, BudgetClass
-from cairn.cluster.shard.lifetimes import expires
+from cairn.cluster.shard.ages import stamp_ms
+from cairn.cluster.shard.budget_classes import INBOX, BudgetClass
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import (
-    Keep,
-    Records,
-    Retention,
     Table,
     key_of,
-    key_of_texts,
     parts_of,
 )
-from cairn.protocol.errors import retry_later
+from cairn.protocol.errors import MatrixError, retry_later
 from cairn.protocol.events import Event
+from cairn.rooms.inbox import rows, unsaved
 from cairn.rooms.inbox.backlog import Backlog, Hole, Waiter
+from cairn.rooms.inbox.news import News
 from cairn.rooms.inbox.quotas import class_for, has_space, is_quota_full, most_for_origin
+from cairn.rooms.inbox.rows import EVENTS, LEADS_TO, TRAY_BYTES, UNVERIFIED, event_key
 from cairn.rooms.inbox.shortages import Shortages
+from cairn.rooms.inbox.unsaved import Unsaved
 from cairn.rooms.model import Received, StateVersion, Verdict
-from cairn.rooms.registry import open_room
-from cairn.rooms.write.redactions import is_awaited
 from cairn.runtime import clock
 from cairn.runtime.cache import Cache
 from cairn.runtime.memory import MIB, MemoryClass
 
-logger = logging.getLogger(__name__)
-
-LIFETIME_MS = 30 * DAY_MS
 SMALL_TRAY_BYTES = 128 << 10
 """A tray this small may add links to a backlog that others have filled."""
 ROW_BYTES = 700
@@ -67,30 +61,6 @@ DEAD_END = "This server's share is full of events whose parents it does not give
 NO_ORIGIN = ""
 """Stands for a room's left-out events, where a tray's origin is expected."""
 
-_UNTIL_JUDGED = Retention(
-    Keep.QUEUE,
-    "Until judged, or for 30 days if space is short. An origin waits when it is full.",
-    (INBOX, STRANGERS),
-)
-EVENTS = Table(150, "inbox", _UNTIL_JUDGED)
-UNVERIFIED = Table(151, "inbox, awaiting keys", _UNTIL_JUDGED)
-TRAY_BYTES = Records(152, "inbox trays", int, _UNTIL_JUDGED)
-LEADS_TO = Table(780, "inbox, distant descendants", _UNTIL_JUDGED)
-"""`Waiter.leads_to`, under the key of each copy in `EVENTS`, and charged to its origin."""
-
-# A row is a stamp and then MessagePack. The stamp is a byte for its class, the time of storing and,
-# if that byte has `_WITH_STATE`, the room's current state at that time. Format 5 set another bit,
-# which means nothing now. Rows from format 3 have no stamp, and begin with another byte.
-_WITH_STATE = 8
-_CLASSES = {
-    n | bit: each for n, each in ((1, INBOX), (2, STRANGERS)) for bit in (0, 4, _WITH_STATE)
-}
-_STAMP_BYTES = 7
-_STATE_BYTES = 8
-_decode_event = msgspec.msgpack.Decoder(Event).decode
-_decode_json = msgspec.msgpack.Decoder(bytes).decode
-_decode_ids = msgspec.msgpack.Decoder(list[str]).decode
-
 
 @dataclass(slots=True)
 class _Tray:
@@ -98,26 +68,12 @@ class _Tray:
     size: int = 0
     heard_at: float | None = None
     grown_at: float = 0.0
+    unsaved: dict[tuple[int, str], Unsaved] = field(default_factory=dict)
+    """By depth and ID. They are not in `size`."""
 
 
-@dataclass(slots=True)
-class News:
-    """What has happened since `fetch_requests` last looked. Pairs are a room and an origin."""
-
-    due: dict[Hole, None] = field(default_factory=dict)
-    heard: set[tuple[str, str]] = field(default_factory=set)
-    """The origin is alive, and has events waiting."""
-    unverified: set[tuple[str, str]] = field(default_factory=set)
-    unsorted: set[str] = field(default_factory=set)
-    """Rooms whose trays may have events that their backlogs lack."""
-    stuck: set[str] = field(default_factory=set)
-    """Rooms in which new events may be waiting behind a dead end."""
-    doubted: set[str] = field(default_factory=set)
-    """Rooms with a merge whose state is in doubt."""
-
-
-def _key(room_id: str, origin: str, depth: int, event_id: str) -> bytes:
-    return key_of_texts(room_id, origin) + depth.to_bytes(8) + key_of_texts(event_id)
+def no_space() -> MatrixError:
+    return retry_later("Too many of this server's events await their parents or keys", 5000)
 
 
 class Inbox:
@@ -193,7 +149,35 @@ class Inbox:
             fits = hole is None and self._may_overdraw(room_id, origin, size, 0.5)
         if fits:
             return None
-        raise retry_later("Too many of this server's events await their parents or keys", 5000)
+        raise no_space()
+
+    def may_wait_unsaved(self, room_id: str, origin: str, size: int) -> bool:
+        """After `refusal` has raised. Not if the origin has itself filled half of its share.
+
+        Nor while the lender is away, as each further event would wait for it again.
+        """
+        claim = self._shard, class_for(self._shard, room_id, origin)
+        is_light = held(*claim, origin) <= most_for_origin(*claim) / 2
+        return is_light and self.is_full(room_id, origin, size, 1.0)
+
+    def add_unsaved(self, origin: str, event: Event, lacks: list[str]) -> Unsaved | None:
+        """None if the origin has too many such events."""
+        room_id, place = event.room_id, (event.depth, event.event_id)
+        if waiting := self._unsaved(room_id, origin).get(place):
+            waiting.note_repeated()
+            return waiting
+        if (reservation := unsaved.reserve(origin, event)) is None:
+            return None
+        discard = partial(self.discard, room_id, origin, *place)
+        waiting = Unsaved(event, reservation, self._shard.tasks, discard)
+        self._tray(room_id, origin).unsaved[place] = waiting
+        backlog = self.backlogs[room_id]
+        backlog.note(backlog.add(event.event_id, origin, event.depth), lacks, origin)
+        return waiting
+
+    def is_saved(self, origin: str, event: Event) -> bool:
+        key = event_key(event.room_id, origin, event.depth, event.event_id)
+        return EVENTS.get(self._shard, key) is not None
 
     def make_space_for_ancestor(self, room_id: str, origin: str, size: int) -> bool:
         """The oldest events of a gap may overdraw a share that their descendants fill. Pauses."""
@@ -219,11 +203,12 @@ class Inbox:
 
     def store(self, origin: str, event: Event, current: StateVersion = 0) -> None:
         """Leaves it out of the backlog, so the caller must go on to have it sorted."""
-        key = _key(*(place := (event.room_id, origin, event.depth, event.event_id)))
+        key = event_key(*(place := (event.room_id, origin, event.depth, event.event_id)))
         if EVENTS.get(self._shard, key) is None:
             contents = msgspec.msgpack.encode(event)
             row = self._put(EVENTS, key, event.room_id, origin, contents, current)
             self._resize(event.room_id, origin, len(event.json))
+            self._release_unsaved(*place)
             self._at_hand.put(place, (event, key, row), 1200 + 3 * len(event.json))
             waiter = self.backlogs[event.room_id].waiters.get(event.event_id)
             if waiter and waiter.leads_to:
@@ -240,8 +225,8 @@ class Inbox:
                 self._store_descent(hole.room_id, origin, depth, waiter)
 
     def recall_descent(self, room_id: str, origin: str, depth: int, waiter: Waiter) -> None:
-        row = LEADS_TO.get(self._shard, _key(room_id, origin, depth, waiter.event_id))
-        for heir_id in _decode_ids(_contents(row)) if row else ():
+        row = LEADS_TO.get(self._shard, event_key(room_id, origin, depth, waiter.event_id))
+        for heir_id in rows.ids_in(row) if row else ():
             self.backlogs[room_id].note_descent(waiter, heir_id)
 
     def ask_to_sort(self, room_id: str) -> None:
@@ -252,8 +237,10 @@ class Inbox:
         place = room_id, origin, depth, event_id
         if at_hand := self._at_hand.get(place):
             return at_hand[0]
-        row = EVENTS.get(self._shard, _key(*place))
-        return None if row is None else _decode_event(_contents(row))
+        if waiting := self._unsaved(room_id, origin).get((depth, event_id)):
+            return waiting.event
+        row = EVENTS.get(self._shard, event_key(*place))
+        return None if row is None else rows.event_in(row)
 
     def state_at_receipt(self, room_id: str, waiter: Waiter, body: Event | None) -> StateVersion:
         """What was current when it began to wait, or 0 if that is unknown.
@@ -266,21 +253,26 @@ class Inbox:
                 if copy is None or copy.json != body.json:
                     continue
             at_hand = self._at_hand.get(place := (room_id, origin, depth, waiter.event_id))
-            row = at_hand[2] if at_hand else EVENTS.get(self._shard, _key(*place))
-            if row and row[0] in _CLASSES and row[0] & _WITH_STATE:
-                return int.from_bytes(row[_STAMP_BYTES : _STAMP_BYTES + _STATE_BYTES])
+            row = at_hand[2] if at_hand else EVENTS.get(self._shard, event_key(*place))
+            if row and (state := rows.state_in(row)):
+                return state
         return 0
 
     def events(self, room_id: str, origin: str) -> Iterator[Event]:
         """By depth. One may have been removed since its page was read."""
-        rows = EVENTS.under(self._shard, key_of(room_id, origin))
-        return (_decode_event(_contents(row)) for _, row in rows)
+        saved = (
+            rows.event_in(row) for _, row in EVENTS.under(self._shard, key_of(room_id, origin))
+        )
+        others = [each.event for _, each in sorted(self._unsaved(room_id, origin).items())]
+        return heapq.merge(saved, others, key=attrgetter("depth"))
 
     def delete(self, room_id: str, origin: str, depth: int, event_id: str) -> None:
+        if self._release_unsaved(room_id, origin, depth, event_id):
+            return
         if at_hand := self._at_hand.pop((room_id, origin, depth, event_id)):
             event, key, row = at_hand
-        elif stored := EVENTS.get(self._shard, key := _key(room_id, origin, depth, event_id)):
-            event, row = _decode_event(_contents(stored)), stored
+        elif stored := EVENTS.get(self._shard, key := event_key(room_id, origin, depth, event_id)):
+            event, row = rows.event_in(stored), stored
         else:
             return
         self._remove(EVENTS, key, row, origin)
@@ -317,7 +309,7 @@ class Inbox:
     def unverified(self, room_id: str, origin: str, after: str = "") -> Iterator[tuple[str, bytes]]:
         stem = key_of(room_id, origin)
         for key, row in UNVERIFIED.under(self._shard, stem, stem + key_of(after + "\0")):
-            yield parts_of(key[len(stem) :], str)[0], _decode_json(_contents(row))
+            yield parts_of(key[len(stem) :], str)[0], rows.json_in(row)
 
     def ask_to_verify(self, room_id: str, origin: str) -> None:
         self._tell().unverified.add((room_id, origin))
@@ -328,34 +320,17 @@ class Inbox:
     def remove_unverified(self, room_id: str, origin: str, event_id: str) -> None:
         if row := UNVERIFIED.get(self._shard, key := key_of(room_id, origin, event_id)):
             self._remove(UNVERIFIED, key, row, origin)
-            self._resize(room_id, origin, -len(_decode_json(_contents(row))))
+            self._resize(room_id, origin, -len(rows.json_in(row)))
 
-    def free(self, budget_class: BudgetClass, origin: str, before_ms: int) -> None:
-        """Drop what the origin stored in the class before then. Pauses."""
-        for room_id in [room_id for room_id, of_room in self._trays.items() if origin in of_room]:
-            self.expire(room_id, origin, before_ms, budget_class)
+    def rooms_of(self, origin: str) -> list[str]:
+        return [room_id for room_id, trays in self._trays.items() if origin in trays]
 
-    def expire(
-        self, room_id: str, origin: str, before_ms: int, only: BudgetClass | None = None
-    ) -> None:
-        """Drop a tray's older rows: those of one class, or else all that may go. Pauses."""
-        dropped = 0
-        for table in (EVENTS, UNVERIFIED):
-            for key, _ in table.under(self._shard, key_of(room_id, origin)):
-                row = self._stamped(table, key, room_id, origin)
-                if row and int.from_bytes(row[1:_STAMP_BYTES]) < before_ms:
-                    held_in = _CLASSES[row[0]]
-                    if held_in is only if only else not self._is_kept(table, key, held_in):
-                        self._drop(table, key)
-                        dropped += 1
-                self._shard.pause()
-        if dropped:
-            logger.warning(
-                "Dropped %d events from %s in %s that still lacked a parent or a key",
-                dropped,
-                origin,
-                room_id,
-            )
+    def stamped(self, table: Table, key: bytes, room_id: str, origin: str) -> bytes | None:
+        """A row from format 3 is given its stamp now."""
+        row = table.get(self._shard, key)
+        if row is None or rows.class_of(row):
+            return row
+        return self._put(table, key, room_id, origin, row)
 
     def note_heard(self, room_id: str, origin: str) -> None:
         tray, now = self._tray(room_id, origin), clock.monotonic_s()
@@ -368,8 +343,20 @@ class Inbox:
         news, self._news = self._news, News()
         return news
 
+    def _unsaved(self, room_id: str, origin: str) -> dict[tuple[int, str], Unsaved]:
+        tray = self._trays.get(room_id, {}).get(origin)
+        return tray.unsaved if tray else {}
+
+    def _release_unsaved(self, room_id: str, origin: str, depth: int, event_id: str) -> bool:
+        if waiting := self._unsaved(room_id, origin).pop((depth, event_id), None):
+            waiting.release()
+            self._close_if_empty(room_id, origin)
+        return waiting is not None
+
     def _store_descent(self, room_id: str, origin: str, depth: int, waiter: Waiter) -> None:
-        self._forget_descent(key := _key(room_id, origin, depth, waiter.event_id), origin)
+        if (depth, waiter.event_id) in self._unsaved(room_id, origin):
+            return
+        self._forget_descent(key := event_key(room_id, origin, depth, waiter.event_id), origin)
         self._put(LEADS_TO, key, room_id, origin, msgspec.msgpack.encode(waiter.leads_to))
 
     def _forget_descent(self, key: bytes, origin: str) -> None:
@@ -377,11 +364,7 @@ class Inbox:
             self._remove(LEADS_TO, key, row, origin)
 
     def _stuck_rooms(self, origin: str) -> list[str]:
-        return [
-            room_id
-            for room_id, trays in self._trays.items()
-            if origin in trays and self.backlogs[room_id].overdue()
-        ]
+        return [room_id for room_id in self.rooms_of(origin) if self.backlogs[room_id].overdue()]
 
     def _drop_shown(self, room_id: str) -> None:
         """The room has their bodies. One stays behind each hole, so that it is still pursued."""
@@ -407,7 +390,7 @@ class Inbox:
     def _is_filled_by_own_dead_ends(self, room_id: str, origin: str) -> bool:
         """Half is enough, since loans to other shards keep an origin from ever having it all."""
         waiting = sum(trays[origin].size for trays in self._trays.values() if origin in trays)
-        dead_share = sum(self._dead_bytes(origin).values()) / waiting
+        dead_share = sum(self._dead_bytes(origin).values()) / max(1, waiting)
         claim = self._shard, class_for(self._shard, room_id, origin)
         return dead_share * held(*claim, origin) > most_for_origin(*claim) / 2
 
@@ -460,41 +443,16 @@ class Inbox:
         contents: bytes,
         current: StateVersion = 0,
     ) -> bytes:
-        mark = 1 if class_for(self._shard, room_id, origin) is INBOX else 2
-        if current:
-            mark, contents = mark | _WITH_STATE, current.to_bytes(_STATE_BYTES) + contents
-        row = bytes([mark]) + stamp_ms(self._shard).to_bytes(_STAMP_BYTES - 1) + contents
-        charge(self._shard, _CLASSES[mark], origin, len(key) + len(row))
+        budget_class = class_for(self._shard, room_id, origin)
+        row = rows.stamped(budget_class, stamp_ms(self._shard), current, contents)
+        charge(self._shard, budget_class, origin, len(key) + len(row))
         table.put(self._shard, key, row)
         return row
 
     def _remove(self, table: Table, key: bytes, row: bytes, origin: str) -> None:
         table.delete(self._shard, key)
-        if (budget_class := _CLASSES.get(row[0])) is not None:
+        if (budget_class := rows.class_of(row)) is not None:
             release(self._shard, budget_class, origin, len(key) + len(row))
-
-    def _stamped(self, table: Table, key: bytes, room_id: str, origin: str) -> bytes | None:
-        row = table.get(self._shard, key)
-        if row is None or row[0] in _CLASSES:
-            return row
-        return self._put(table, key, room_id, origin, row)
-
-    def _is_kept(self, table: Table, key: bytes, budget_class: BudgetClass) -> bool:
-        """Past its lifetime. What was acknowledged, and nobody has seen, goes only for space."""
-        if is_crowded(self._shard, budget_class):
-            return False
-        kinds = (str, str, str) if table is UNVERIFIED else (str, str, int, str)
-        room_id, *_, event_id = parts_of(key, *kinds)
-        if (room := open_room(self._shard, room_id)) is None or not room.is_joined:
-            return False
-        record = room.events.find(event_id)
-        return not (record and record.has_place) and not is_awaited(room, event_id)
-
-    def _drop(self, table: Table, key: bytes) -> None:
-        if table is UNVERIFIED:
-            self.remove_unverified(*parts_of(key, str, str, str))
-        else:
-            self.discard(*parts_of(key, str, str, int, str))
 
     def _resize(self, room_id: str, origin: str, change: int) -> None:
         tray = self._tray(room_id, origin)
@@ -505,28 +463,11 @@ class Inbox:
             TRAY_BYTES.table.put(self._shard, tray.key, msgspec.msgpack.encode(tray.size))
             return
         TRAY_BYTES.table.delete(self._shard, tray.key)
+        self._close_if_empty(room_id, origin)
+
+    def _close_if_empty(self, room_id: str, origin: str) -> None:
+        if (tray := self._trays[room_id][origin]).size or tray.unsaved:
+            return
         del self._trays[room_id][origin]
         if not self._trays[room_id]:
             del self._trays[room_id], self.backlogs[room_id]
-
-
-def _contents(row: bytes) -> bytes:
-    if row[0] not in _CLASSES:
-        return row
-    return row[_STAMP_BYTES + (_STATE_BYTES if row[0] & _WITH_STATE else 0) :]
-
-
-@expires(TRAY_BYTES)
-def _expire_tray(shard: Shard, key: bytes, size: int) -> None:
-    room_id, origin = parts_of(key, str, str)
-    shard.local(Inbox).expire(room_id, origin, ago_ms(shard, LIFETIME_MS))
-
-
-@deletes(INBOX)
-def _free_inbox(shard: Shard, owner: str, before_ms: int) -> None:
-    shard.local(Inbox).free(INBOX, owner, before_ms)
-
-
-@deletes(STRANGERS)
-def _free_strangers(shard: Shard, owner: str, before_ms: int) -> None:
-    shard.local(Inbox).free(STRANGERS, owner, before_ms)

@@ -1,7 +1,8 @@
 """What an origin's events may take of the disk budget while they are of no use to the room.
 
-A server with a member in the room draws on `INBOX`, and any other on `STRANGERS`. For what is
-stored for good, see `membership.outsiders`.
+A server with a member in the room draws on `INBOX`, and any other on `STRANGERS`. Once that has
+refused it, a server that is in some other room of ours draws on `INBOX` too. For what is stored for
+good, see `membership.outsiders`.
 """
 
 from contextlib import suppress
@@ -19,16 +20,31 @@ from cairn.cluster.shard.budget_classes import EVERYONE, INBOX, STRANGERS, Budge
 from cairn.cluster.shard.shard import Shard
 from cairn.rooms.membership.intents import join_under_way
 from cairn.rooms.registry import OpenRooms
+from cairn.runtime import clock
+from cairn.runtime.cache import Cache
+from cairn.runtime.memory import MIB, MemoryClass
 
 LIGHT_BYTES = 64 << 10
 HEADROOM_BYTES = 1 << 20
 """Origins that hold more than `LIGHT_BYTES` leave this much of a shard's part to the rest."""
+PEERS = MemoryClass("peers that the strangers' share has refused", 2 * MIB)
+
+
+class Peers:
+    def __init__(self, shard: Shard) -> None:
+        self.answers: Cache[str, tuple[bool, float]] = Cache(PEERS)
+        """Whether each server shares a room with us, and until when that is believed."""
+
+    def shares_room(self, server: str) -> bool | None:
+        answer = self.answers.get(server)
+        return answer[0] if answer and clock.monotonic_s() < answer[1] else None
 
 
 def class_for(shard: Shard, room_id: str, origin: str) -> BudgetClass:
     room = shard.local(OpenRooms).by_id(room_id)
     if room is not None and room.is_joined:
-        return INBOX if origin in room.joined_servers else STRANGERS
+        is_peer = origin in room.joined_servers or shard.local(Peers).shares_room(origin)
+        return INBOX if is_peer else STRANGERS
     return INBOX if join_under_way(shard, room_id) else STRANGERS
 
 

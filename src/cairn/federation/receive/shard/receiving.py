@@ -1,5 +1,6 @@
 """Taking the events of a transaction: each gets its verdict, or a place in the inbox."""
 
+import asyncio
 import logging
 from collections import deque
 from contextlib import nullcontext
@@ -15,6 +16,7 @@ from cairn.federation.fetch.shard.releasing import (
     sort_event,
     verdict_on,
 )
+from cairn.federation.receive.shard import peers
 from cairn.federation.receive.shard.crossed_joins import tell_if_void
 from cairn.federation.receive.shard.removals import removes_member
 from cairn.protocol.errors import MatrixError, retry_later
@@ -26,8 +28,9 @@ from cairn.rooms.ephemeral.receipts import ByRoom, receive_receipts
 from cairn.rooms.gaps import expired
 from cairn.rooms.inbox import arrivals
 from cairn.rooms.inbox.escorts import SET_ASIDE, Escort, Escorted, size_of
-from cairn.rooms.inbox.inbox import Inbox
+from cairn.rooms.inbox.inbox import Inbox, no_space
 from cairn.rooms.inbox.ordering import follow_links
+from cairn.rooms.inbox.unsaved import Unsaved
 from cairn.rooms.intake import freezing
 from cairn.rooms.membership.intents import join_under_way
 from cairn.rooms.membership.roll_calls import call_roll, is_contested
@@ -47,6 +50,11 @@ NOT_IN_ROOM = "This server is not in the room"
 SHUT_OUT = "The room's server ACL shuts this server out"
 LONGEST_TURN_S = 0.025
 UNVERIFIED_PAGE = 50
+FETCH_PATIENCE_S = 3.0
+"""How long a transaction is held for what its unsaved events lack. A 429 costs its sender more."""
+
+_Outcomes = dict[str, str | Unsaved]
+"""By ID, for the events that have an error, or cannot be acknowledged yet."""
 
 
 @operation("federation.version_of")
@@ -74,7 +82,13 @@ def receive_events(
     Receipts come last, since one of the events may be their reader's join.
     `assumed` has the versions in which events were read, by room, where that was not yet final.
     """
-    errors = _receive_all(shard, origin, events, is_acknowledged=False, assumed=assumed)
+    outcomes = _receive_all(shard, origin, events, is_acknowledged=False, assumed=assumed)
+    if stays := [o.stay for o in outcomes.values() if isinstance(o, Unsaved) and o.is_new]:
+        shard.wait(asyncio.wait(stays, timeout=FETCH_PATIENCE_S))
+        outcomes = _receive_all(shard, origin, events, is_acknowledged=False, assumed=assumed)
+    errors = {event_id: o for event_id, o in outcomes.items() if isinstance(o, str)}
+    if len(errors) < len(outcomes):
+        raise no_space()
     if receipts:
         receive_receipts(shard, receipts)
     return errors
@@ -86,8 +100,8 @@ def _receive_all(
     events: list[Event],
     is_acknowledged: bool,
     assumed: dict[str, str] | None = None,
-) -> dict[str, str]:
-    errors: dict[str, str] = {}
+) -> _Outcomes:
+    errors: _Outcomes = {}
     by_room: dict[str, deque[Event]] = {}
     for event in events:
         by_room.setdefault(event.room_id, deque()).append(event)
@@ -168,8 +182,12 @@ def hold_unverified(shard: Shard, room_id: str, origin: str, event_id: str, json
     if is_frozen(shard, room_id):
         return freezing.FROZEN
     inbox = shard.local(Inbox)
-    if refusal := inbox.refusal(room_id, origin, len(json)):
-        return refusal
+    try:
+        if refusal := inbox.refusal(room_id, origin, len(json)):
+            return refusal
+    except MatrixError:
+        peers.ask_about(shard, room_id, origin)
+        raise
     inbox.add_unverified(room_id, origin, event_id, json)
     return ""
 
@@ -203,7 +221,7 @@ def _receive_some(
     room: Room | None,
     origin: str,
     waiting: deque[Event],
-    errors: dict[str, str],
+    errors: _Outcomes,
     is_acknowledged: bool,
 ) -> None:
     """The room is kept for a while. Otherwise transactions would take turns and all end late."""
@@ -221,7 +239,7 @@ def _receive_some(
 
 def _receive(
     shard: Shard, room: Room | None, origin: str, event: Event, is_acknowledged: bool
-) -> str | None:
+) -> str | Unsaved | None:
     inbox = shard.local(Inbox)
     if room is None or not room.is_joined:
         if join_under_way(shard, event.room_id):
@@ -252,16 +270,45 @@ def _receive(
         return arrivals.RELAYED
     backlog = inbox.backlogs.get(room.room_id)
     if backlog and not backlog.waiters.keys().isdisjoint(event.prev_events):
-        return hold(room, origin, event, Missing(absent_parents(room, event), []), is_acknowledged)
+        missing = Missing(absent_parents(room, event), [])
+        return _hold_somewhere(room, origin, event, missing, is_acknowledged)
     outcome = verdict_on(room, origin, event)
     if isinstance(outcome, Missing):
-        return hold(room, origin, event, outcome, is_acknowledged)
+        return _hold_somewhere(room, origin, event, outcome, is_acknowledged)
     if inbox.backlogs:
         release_children(room, event.event_id)
     is_new = outcome.number and not outcome.is_duplicate
     if is_new and room.is_settled and server_of(event.sender) not in room.joined_servers:
         tell_if_void(room, event.sender, outcome.number)
     return None if outcome.number else outcome.reason
+
+
+def _hold_somewhere(
+    room: Room, origin: str, event: Event, missing: Missing, is_acknowledged: bool
+) -> str | Unsaved | None:
+    """In memory, if others have filled the share. Its sender then repeats it, until it is here."""
+    inbox = room.shard.local(Inbox)
+    try:
+        return hold(room, origin, event, missing, is_acknowledged)
+    except MatrixError as refusal:
+        if refusal.status != 429:
+            raise
+        if inbox.is_saved(origin, event):
+            return None
+        peers.ask_about(room.shard, room.room_id, origin)
+        if not inbox.may_wait_unsaved(room.room_id, origin, len(event.json)):
+            raise
+    # It may have been judged or shown since it last came, while its parents are still missing.
+    record = room.events.find(event.event_id)
+    if (record and record.has_place) or event.event_id in inbox.refused:
+        return None
+    if (unsaved := inbox.add_unsaved(origin, event, lacks := first_needs(missing))) is None:
+        raise no_space()
+    inbox.note_heard(room.room_id, origin)
+    if not lacks:
+        release(room, [inbox.backlogs[room.room_id].waiters[event.event_id]])
+    follow_links(room)
+    return unsaved
 
 
 def hold(

@@ -1,21 +1,18 @@
 """Telling a server that shares a room with us from a stranger, whose space here is small."""
 
-import asyncio
-
 from cairn.cluster.budget.payers import Payer
 from cairn.cluster.front import Front
 from cairn.cluster.shard.budget_classes import STRANGERS, BudgetClass
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
+from cairn.federation.receive.shard.peers import STRANGER_FOR_S, shares_room
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.ephemeral.companions import shared_rooms
-from cairn.rooms.store.schema import HEADS, SERVERS
 from cairn.runtime.cache import Cache
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.memory import MIB, MemoryClass
 
 KNOWN_FOR_S = 6 * 3600.0
-STRANGER_FOR_S = 60.0
 
 _MEMORY = MemoryClass("servers that share a room", 2 * MIB)
 
@@ -42,8 +39,7 @@ class Strangers:
         if not is_known:
             if is_fresh:
                 return False
-            shards = range(self._cluster.shard_count)
-            is_known = any(await asyncio.gather(*[call(_shares_room, s, server) for s in shards]))
+            is_known = any(await self._cluster.call_all(shares_room, server))
         until = monotonic_s() + (KNOWN_FOR_S if is_known else STRANGER_FOR_S)
         self._verdicts[server] = is_known, until
         return is_known
@@ -52,13 +48,3 @@ class Strangers:
 @operation("federation.shares_devices")
 def _shares_devices(shard: Shard, user_id: str) -> bool:
     return bool(shared_rooms(shard, user_id))
-
-
-@operation("federation.shares_room")
-def _shares_room(shard: Shard, index: int, server: str) -> bool:
-    names = server.encode(), shard.server_name.encode()
-    for prefix, _ in HEADS.under(shard):
-        if all(SERVERS.get(shard, prefix + name) for name in names):
-            return True
-        shard.pause()
-    return False
