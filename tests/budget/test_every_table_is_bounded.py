@@ -3,6 +3,7 @@
 from cairn.cluster.budget.reservations import DELETERS
 from cairn.cluster.shard.budget_classes import FLOOR, HISTORY, WORKING, shared_classes
 from cairn.cluster.shard.tables import TABLES, Keep
+from cairn.rooms.gaps.compacted_ids import IDS_CLASS
 from tests.budget.floods import BY_MEMBERS, IN_ROOMS
 from tests.budget.floods_that_pass import CAPPED, PASSING
 
@@ -24,8 +25,9 @@ ONE_EACH = """1522 3 10 11 20 21 50 51 64 65 76 77 83 90 101 106 110 121 138 153
 208 210 211 214 215 224 227 230 341 550 551 555 680 1000 1050 1200 1320 1560 1563
 2165 2169 2520"""
 """A small row or two for each room, account, device, blob or server that is counted elsewhere."""
-FLOODED_APART = "2 1520 2100"
-"""In `test_floods_that_pass`, `test_cuts_that_would_grow` and `test_skeletons`."""
+FLOODED_APART = "2 1520 2100 2640"
+"""In `test_floods_that_pass`, `test_cuts_that_would_grow`, `test_skeletons` and
+`test_compacted_ids`."""
 
 
 def test_every_table_has_a_flood_or_is_listed_with_its_reason():
@@ -53,7 +55,7 @@ def test_no_queue_is_paid_for_with_history():
 
 def test_every_class_that_a_table_names_has_a_share_or_is_measured():
     named = {each for table in OURS for each in table.retention.classes()}
-    assert named <= {FLOOR, HISTORY, WORKING, *shared_classes()}
+    assert named <= {FLOOR, HISTORY, WORKING, IDS_CLASS, *shared_classes()}
 
 
 def test_whatever_expires_can_be_deleted():

@@ -1,13 +1,20 @@
-"""A bulk redaction reads the IDs of compacted messages from the servers that still have them."""
+"""A bulk redaction has the IDs of compacted messages, or reads them from other servers."""
 
 from tests.moderation.moderating import Operator, newcomer
 from tests.moderation.test_bulk_redaction import begin, outcome, redact, redactions, texts
+from tests.move.moving_rig import patched_program
 from tests.rigs.basics import need, parallel, until
 from tests.rigs.members import Member
 
+NO_IDS = """
+from cairn.rooms.gaps import compacted_ids
+compacted_ids.FROM_LEVEL = 1000
+"""
 
-def test_synapse_and_devices_lose_them(world):
-    home, away = world.cairn(), world.synapse()
+
+def test_synapse_and_devices_lose_them(world, tmp_path):
+    home = world.cairn(program=patched_program(tmp_path / "program", NO_IDS))
+    away = world.synapse()
     world.start()
     operator, owner, spammer, far = Operator(home), newcomer(home), newcomer(home), Member(away)
     far.join(room := owner.room(), home)
@@ -35,11 +42,37 @@ def test_synapse_and_devices_lose_them(world):
     assert redact(operator, spammer.id)["redacted"] == 0
 
 
-def test_a_room_with_no_other_server_is_named(cairn):
-    owner, spammer = newcomer(cairn), newcomer(cairn)
-    spammer.join(room := owner.room())
-    spam = spammer.say(room)
+def test_with_no_other_server_they_go_until_the_space_is_needed(world, tmp_path):
+    code = f"""
+import os
+from cairn.cluster.sealed import upkeep
+from cairn.services.budget import policy
+upkeep.LEAST_QUIET_BYTES = 1
+if os.path.exists("{tmp_path}/short"):
+    policy.IDS_ABOVE = policy.IDS_DOWN_TO = 0
+"""
+    home = world.cairn(program=patched_program(tmp_path / "program", code))
+    world.start()
+    operator, owner, first, second = Operator(home), *(newcomer(home) for _ in range(3))
+    room = owner.room()
+    for spammer in first, second:
+        spammer.join(room)
+    spam, late = ([spammer.say(room) for _ in range(20)] for spammer in (first, second))
     parallel(lambda _: owner.say(room), range(10))
-    cairn.run("compact", "--room", room, "--keep-newest", "3", "--yes")
-    assert redact(Operator(cairn), spammer.id)["compacted_rooms"] == [room]
-    assert spam not in str(redactions(owner, room))
+    home.must("compact", "--room", room, "--keep-newest", "3", "--at-once", "--yes")
+    need(not owner.sees(room, late[-1]), "a cut")
+    home.power_off()
+    home.start()
+    assert redact(operator, first.id)["compacted_rooms"] == []
+    assert set(spam) < {each["redacts"] for each in redactions(owner, room)}
+
+    def has_ids():
+        return "compacted IDs" in operator.ok("GET", "/_cairn/admin/v1/budget")["layers"]
+
+    assert until(has_ids, 90)
+    home.stop()
+    (tmp_path / "short").touch()
+    home.start()
+    assert until(lambda: not has_ids(), 90)
+    assert redact(operator, second.id)["compacted_rooms"] == [room]
+    assert late[0] not in str(redactions(owner, room))

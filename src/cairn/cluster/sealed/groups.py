@@ -68,6 +68,15 @@ def runs_by_group(tree: Tree, width: int, row_size: RowSize) -> defaultdict[byte
     return total
 
 
+def live_extents(tree: Tree, width: int) -> Iterator[tuple[bytes, int]]:
+    """The last key and the bytes of each, in no order. It pauses, and may then miss merged rows."""
+    for part in tree.manifest.parts():
+        with suppress(PartReplaced):
+            extents = _extents(tree, part, width, lambda _: 1)
+            yield from ((last, size) for _, last, size in extents if size)
+        tree.shard.pause()
+
+
 def _extend(runs: list[Run], new: Run) -> None:
     if runs:
         (first, middle, size), (_, last, more) = runs[-1], new

@@ -26,6 +26,7 @@ from cairn.rooms.actions import compacted_spam
 from cairn.rooms.actions.compacted_spam import SEARCHES
 from cairn.rooms.actions.sent_events import is_in_order, newest_sent, sent_before
 from cairn.rooms.actions.taking_over import most_powerful_member
+from cairn.rooms.gaps import compacted_ids
 from cairn.rooms.intake import later_refusals
 from cairn.rooms.model import REJECTED, START, Cursor, Entry
 from cairn.rooms.outbox.outbound_log import OutboundLog
@@ -166,6 +167,7 @@ def _enter_next_room(shard: Shard, order: Order, progress: Progress) -> bool:
 def _end_if_searched(shard: Shard, order: Order, progress: Progress) -> None:
     if compacted_spam.next_room(shard, order.job_id) is None:
         later_refusals.forget(shard, order.user_id, order.job_id)
+        compacted_spam.forget(shard, order.job_id)
         progress.is_done = True
 
 
@@ -215,10 +217,10 @@ def _redact_page(room: Room, order: Order, progress: Progress, stop_at: int) -> 
         if not progress.before:
             return
     progress.before = onward
-    if (
-        not onward
-        and room.head.cut
-        and (order.limit or not compacted_spam.begin(room, order.job_id))
+    if onward or not room.head.cut:
+        return
+    if order.limit or not (
+        compacted_spam.begin(room, order.job_id) or compacted_ids.is_whole(room)
     ):
         _name_room(progress, progress.compacted_rooms)
 
@@ -259,18 +261,22 @@ def _deal_with(
 ) -> str | None:
     """Redact one event if it should go, and move past it. Gives the sender for the next."""
     room.shard.local(OutboundLog).require_room(room.room_id)
+    _compacted_target(room, order, progress, number)  # So that its slow part holds no writer.
     with room.writing():
-        entry = entry_or_copy(room, number)
-        if entry is None or entry.redacted_by:
+        entry, is_proof = entry_or_copy(room, number), False
+        target_id = _compacted_target(room, order, progress, number)
+        if entry and not entry.redacted_by:
+            is_due = _came_before(room, order, progress, number, entry.position)
+            if is_due and _should_go(room, entry):
+                bare, target_id = redact_event(entry.event, room.version), entry.event.event_id
+                is_proof = is_plain_member_event(entry.event) != is_plain_member_event(bare)
+        elif target_id is None:
             # It is still one of the newest, so an order that is repeated takes no older ones.
             progress.tried_in_room += 1
-        elif _came_before(room, order, progress, entry) and _should_go(room, entry):
+        if target_id:
             if sender and not _may_redact(room, sender, order.user_id):
                 sender = _choose_sender(room, order)
-            is_proof = is_plain_member_event(event := entry.event) != is_plain_member_event(
-                redact_event(event, room.version)
-            )
-            _redact(room, order, progress, sender, event.event_id, is_proof)
+            _redact(room, order, progress, sender, target_id, is_proof)
         progress.place = place
         if progress.tried_in_room == order.limit:
             progress.before = 0
@@ -281,9 +287,18 @@ def _deal_with(
     return sender
 
 
-def _came_before(room: Room, order: Order, progress: Progress, entry: Entry) -> bool:
-    is_earlier = entry.position <= progress.ordered_at
-    return is_earlier and not later_refusals.came_later(room, order.job_id, entry)
+def _compacted_target(room: Room, order: Order, progress: Progress, number: int) -> str | None:
+    """Its ID, if it should go. Past the anchor horizon nothing says that it should not."""
+    event_id = compacted_spam.unredacted_id(room, order.job_id, order.user_id, number)
+    if event_id is None or (record := room.events.record(number)) is None:
+        return event_id
+    is_due = _came_before(room, order, progress, number, record.position)
+    return event_id if is_due and record.verdict is not REJECTED else None
+
+
+def _came_before(room: Room, order: Order, progress: Progress, number: int, position: int) -> bool:
+    is_earlier = position <= progress.ordered_at
+    return is_earlier and not later_refusals.came_later(room, order.job_id, number)
 
 
 def _should_go(room: Room, entry: Entry) -> bool:

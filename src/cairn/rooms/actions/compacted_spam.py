@@ -1,8 +1,7 @@
-"""The rooms in which a bulk redaction has yet to find compacted messages.
+"""How a bulk redaction finds the IDs of compacted messages.
 
-A redaction names an ID, and a cut keeps only a hash of that. The servers that still have those
-messages have their IDs, so `services.rooms.bulk_redaction` reads their history once the job has
-dealt with all that is here.
+We have them for as long as there is space. The servers that still have the messages have them too,
+so `services.rooms.bulk_redaction` reads their history once the job has dealt with all that is here.
 """
 
 from msgspec import Struct
@@ -12,10 +11,12 @@ from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.protocol.names import MEMBER
+from cairn.rooms.gaps import compacted_ids
 from cairn.rooms.model import REJECTED
 from cairn.rooms.outbox.undelivered import entry_or_copy
 from cairn.rooms.room import Room
 from cairn.rooms.store.record import DISPLACED, REDACTED
+from cairn.rooms.write.redaction_targets import targets_from
 
 FROM_LEVEL = 8
 
@@ -36,6 +37,41 @@ SEARCHES = Records(
     Retention(Keep.QUEUE, "Until the bulk redaction ends.", (WORKING,)),
 )
 """By job and room."""
+
+
+class _Redacted:
+    """What has been redacted in one room, since a compacted target gets no mark of it."""
+
+    def __init__(self, room_id: str) -> None:
+        self.room_id, self.ids, self._position = room_id, set[str](), 0
+
+    def catch_up(self, room: Room) -> None:
+        """Pauses."""
+        for target in targets_from(room, self._position):
+            self.ids.add(target.event_id)
+            self._position = target.position
+
+
+class _ByJob(dict[str, _Redacted]):
+    def __init__(self, shard: Shard) -> None:
+        super().__init__()
+
+
+def unredacted_id(room: Room, job_id: str, user_id: str, number: int) -> str | None:
+    """Of a compacted message of that user's, if we have it. The first call in a room is slow."""
+    if number > room.head.cut:
+        return None
+    if (event_id := compacted_ids.sent_before(room, user_id, number + 1)[1].get(number)) is None:
+        return None
+    jobs = room.shard.local(_ByJob)
+    if job_id not in jobs or jobs[job_id].room_id != room.room_id:
+        jobs[job_id] = _Redacted(room.room_id)
+    jobs[job_id].catch_up(room)
+    return None if event_id in jobs[job_id].ids else event_id
+
+
+def forget(shard: Shard, job_id: str) -> None:
+    shard.local(_ByJob).pop(job_id, None)
 
 
 def begin(room: Room, job_id: str, from_number: int = 0) -> bool:

@@ -3,6 +3,7 @@
 import msgspec
 
 from cairn.cluster.shard.tables import PAGE_ROWS, key_of
+from cairn.rooms.gaps import compacted_ids
 from cairn.rooms.model import START, Cursor
 from cairn.rooms.outbox.copies import COPIES
 from cairn.rooms.outbox.undelivered import entry_or_copy
@@ -22,7 +23,7 @@ _decode_sent = msgspec.json.Decoder(_Sent).decode
 def sent_before(room: Room, user_id: str, before: int) -> tuple[list[int], int]:
     """A page of event numbers, newest first, and the next `before`, which is 0 at the end.
 
-    It has the messages and auth events whose bodies we hold, behind the cut too. Pauses.
+    It has the messages and auth events whose bodies or IDs we hold, behind the cut too. Pauses.
     """
     shard, key, low, found = room.shard, room.events.key, 0, set()
     # In the order in which a cut moves bodies, so that one during a pause hides none.
@@ -41,7 +42,9 @@ def sent_before(room: Room, user_id: str, before: int) -> tuple[list[int], int]:
     )
     if len(rows) == PAGE_ROWS:
         low = _number(rows[-1][0])
-    return sorted((number for number in found if number >= low), reverse=True), low
+    first, ids = compacted_ids.sent_before(room, user_id, before)
+    low = max(low, first)
+    return sorted((number for number in {*found, *ids} if number >= low), reverse=True), low
 
 
 class Found(msgspec.Struct):

@@ -20,6 +20,7 @@ from cairn.rooms.compaction.measuring import IndexSizes, measure_messages
 from cairn.rooms.compaction.retention import retention_of
 from cairn.rooms.compaction.stretches import Profile, stretch_ends
 from cairn.rooms.compaction.worth import least_cut
+from cairn.rooms.gaps.compacted_ids import COMPACTED_IDS
 from cairn.rooms.registry import open_room, room_ids
 from cairn.rooms.room import Room
 from cairn.rooms.store import schema
@@ -78,7 +79,9 @@ def stored_layers(shard: Shard, index: int) -> dict[str, Stored]:
     layers: dict[str, Stored] = {}
     with shard.in_background():
         sealed = live_bytes(shard)
-    for table, used in usage(shard).items():
+    tables = usage(shard)
+    del tables[COMPACTED_IDS.name]  # A class of its own.
+    for table, used in tables.items():
         layer = layers.setdefault(_LAYER_OF.get(table, "state history and indexes"), Stored())
         layer.hot += used.hot_bytes
         layer.sealed += sealed[table]

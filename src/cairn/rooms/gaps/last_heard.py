@@ -16,7 +16,8 @@ from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.tables import PAGE_ROWS, Keep, Records, Retention
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
-from cairn.rooms.gaps import authorship, lately_heard, loose_ends
+from cairn.protocol.names import REDACTION
+from cairn.rooms.gaps import authorship, compacted_ids, lately_heard, loose_ends
 from cairn.rooms.gaps.lately_heard import LATELY, Lately
 from cairn.rooms.model import Checkpoint
 from cairn.rooms.store import checkpoints
@@ -50,6 +51,8 @@ class _Message(msgspec.Struct, gc=False):
     sender: str
     depth: int
     origin_server_ts: int
+    type: str
+    content: msgspec.Raw = msgspec.Raw(b"{}")
     state_key: str | None = None
 
 
@@ -106,7 +109,10 @@ def note_cut(room: StoredRoom, cut: int, weigh: Callable[[int, int], None]) -> N
     HEARD.put(shard, room.room_id, _EARLIER_CUTS, value=guessed)
     found, hashes = dict[str, Heard](), dict[str, Lately]()
     newest_ms = NEWEST_DATES.get(shard, room.room_id) or 0
-    for event_id, message, is_ahead in _messages(room, cut, weigh):
+    listing = compacted_ids.Listing(room)
+    for number, event_id, message, is_ahead in _messages(room, cut, weigh):
+        if message.type != REDACTION and len(message.content) > len("{}"):
+            listing.add(number, message.sender, event_id)
         server, reach = server_of(message.sender), Reach(message.depth, message.origin_server_ts)
         if (heard := found.get(server)) is None:
             earlier = HEARD.get(shard, room.room_id, server)
@@ -124,6 +130,7 @@ def note_cut(room: StoredRoom, cut: int, weigh: Callable[[int, int], None]) -> N
             newest_ms = max(newest_ms, message.origin_server_ts)
         if server == shard.server_name:
             authorship.note(room, message.sender, event_id.decode())
+    listing.save()
     NEWEST_DATES.put(shard, room.room_id, value=newest_ms)
     found.pop(_EARLIER_CUTS, None)
     listed = found.keys() - {shard.server_name} if level_of(shard) >= loose_ends.FROM_LEVEL else ()
@@ -162,8 +169,8 @@ def _last_cut_before_format_5(room: StoredRoom) -> int:
 
 def _messages(
     room: StoredRoom, cut: int, weigh: Callable[[int, int], None]
-) -> Iterator[tuple[bytes, _Message, bool]]:
-    """Each with its ID, and whether it was dated well after it arrived. Pauses.
+) -> Iterator[tuple[int, bytes, _Message, bool]]:
+    """Each with its number and ID, and whether it was dated well after it arrived. Pauses.
 
     Rejected state events are left out: they are never hidden, and a third-party invite can name
     any sender.
@@ -181,5 +188,5 @@ def _messages(
                 if message.origin_server_ts > latest_ms:
                     record = room.events.kept_record(number)
                     latest_ms = record.received_s * 1000 + CLOCK_ERROR_MS
-                yield body[2 : 2 + body[1]], message, message.origin_server_ts > latest_ms
+                yield number, body[2 : 2 + body[1]], message, message.origin_server_ts > latest_ms
         room.shard.pause()

@@ -7,7 +7,7 @@ from cairn.cluster.shard.budget_classes import WORKING
 from cairn.cluster.shard.level import level_of
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
-from cairn.rooms.model import SOFT_FAILED, Entry
+from cairn.rooms.model import SOFT_FAILED
 from cairn.rooms.store.record import DISPLACED
 from cairn.rooms.stored_room import StoredRoom
 
@@ -32,12 +32,12 @@ def note(room: StoredRoom, sender: str) -> None:
             FIRSTS.put(room.shard, job_id, room.room_id, value=room.head.last + 1)
 
 
-def came_later(room: StoredRoom, job_id: str, entry: Entry) -> bool:
+def came_later(room: StoredRoom, job_id: str, number: int) -> bool:
     """One that has gone into a gap was sent before what follows it."""
     first = FIRSTS.get(room.shard, job_id, room.room_id)
-    if first is None or entry.number < first or entry.verdict is not SOFT_FAILED:
+    if first is None or number < first or (record := room.events.record(number)) is None:
         return False
-    return not room.events.kept_record(entry.number).flags & DISPLACED
+    return record.verdict is SOFT_FAILED and not record.flags & DISPLACED
 
 
 def forget(shard: Shard, user_id: str, job_id: str) -> None:

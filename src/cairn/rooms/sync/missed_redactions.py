@@ -17,12 +17,13 @@ from cairn.protocol.identifiers import server_of
 from cairn.rooms import relations
 from cairn.rooms.model import Compacted, Entry, Found
 from cairn.rooms.room import Room
-from cairn.rooms.store.schema import NUMBER_BYTES, REDACTION_TARGETS
+from cairn.rooms.store.schema import NUMBER_BYTES
 from cairn.rooms.views.cards import card_of
 from cairn.rooms.views.filters import MAX_LIMIT
 from cairn.rooms.views.news import Missed, News
 from cairn.rooms.views.sight import Sight, is_withheld
 from cairn.rooms.views.updates import ROOM, Start
+from cairn.rooms.write.redaction_targets import Target, note_target, targets_from
 
 MAX_STAND_INS = MAX_LIMIT
 """For one room in one reply. The next reply goes on."""
@@ -53,9 +54,6 @@ class Unproven(msgspec.Struct, array_like=True):
     server: str
     target_id: str
     came_ms: int
-
-
-_decode = msgspec.msgpack.Decoder(tuple[int, str]).decode
 
 
 def note_redaction(room: Room, entry: Entry) -> None:
@@ -94,25 +92,20 @@ def add_missed(
 ) -> None:
     """Leaving out the redactions whose numbers are in `shown`. Pauses."""
     found = news.redactions
-    for key, row in REDACTION_TARGETS.under(room.shard, room.prefix, _key(room, owed.after + 1)):
-        if (position := int.from_bytes(key[-16:-8])) > through:
+    for position, number, came_at, target_id in targets_from(room, owed.after + 1):
+        if position > through:
             break
-        came_at, target_id = _decode(row)
         is_synced = came_at <= owed.held_to and not (sight and owed.held_to == UNKNOWN)
-        is_shown = int.from_bytes(key[-8:]) in shown
-        if not is_shown and (is_synced or (sight and _may_see(sight, target_id))):
+        if number not in shown and (is_synced or (sight and _may_see(sight, target_id))):
             if len(found) >= most and position > found[-1].position:
                 news.has_more_redactions = True
                 break
             found.append(Missed(position, target_id, room.head.received_s * 1000))
-        room.shard.pause()
 
 
 def targets_in(room: Room) -> Iterator[str]:
     """Of the redactions that have applied since the anchor horizon. Pauses."""
-    for _, row in REDACTION_TARGETS.under(room.shard, room.prefix):
-        yield _decode(row)[1]
-        room.shard.pause()
+    return (each.event_id for each in targets_from(room, 0))
 
 
 def _may_see(sight: Sight, event_id: str) -> bool:
@@ -139,9 +132,4 @@ def _effective_target(room: Room, entry: Entry) -> str | None:
 
 def _put(room: Room, position: int, number: int, came_at: int, target_id: str) -> None:
     relations.hide_edits(room, target_id)
-    row = msgspec.msgpack.encode((came_at, target_id))
-    REDACTION_TARGETS.put(room.shard, _key(room, position) + number.to_bytes(8), row)
-
-
-def _key(room: Room, position: int) -> bytes:
-    return room.prefix + position.to_bytes(8)
+    note_target(room, Target(position, number, came_at, target_id))

@@ -1,9 +1,10 @@
-"""Freeing space: cached media, or else the oldest messages and then old anchors."""
+"""Freeing space: compacted IDs and cached media, or else old messages and then old anchors."""
 
 import asyncio
 import logging
 from collections import ChainMap
 from collections.abc import Awaitable, Callable
+from itertools import chain
 
 from cairn.accounts.media.cache import evict_media
 from cairn.cluster.client import Cluster
@@ -13,6 +14,7 @@ from cairn.cluster.site import Site
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction import undecided
 from cairn.rooms.compaction.causes import note_cut_for_space
+from cairn.rooms.compaction.dropping_ids import ages_of_ids, drop_ids
 from cairn.rooms.compaction.growth import (
     MEMBER_BYTES,
     nearly_frozen_rooms,
@@ -26,7 +28,7 @@ from cairn.rooms.compaction.surveying import Ages
 from cairn.runtime import clock
 from cairn.runtime.errors import Unavailable
 from cairn.services.budget.meter import Meter
-from cairn.services.budget.policy import Cut, choose_horizon
+from cairn.services.budget.policy import Cut, choose_horizon, choose_oldest
 from cairn.services.budget.sharing import Sharing
 from cairn.services.budget.weights import room_weights
 
@@ -40,6 +42,11 @@ def history_of(front: Front) -> HistorySettings:
 async def time_ago(front: Front, age_ms: int) -> int:
     """What came before it is surely this old, whatever this machine's clock says."""
     return await front.cluster.call(read_ago_ms, 0, age_ms) if age_ms else clock.now_ms()
+
+
+async def drop_oldest_ids(cluster: Cluster, sealed_bytes: float) -> None:
+    through_s = choose_oldest(chain(*await cluster.call_all(ages_of_ids)), sealed_bytes)
+    await cluster.call_all(drop_ids, through_s)
 
 
 async def evict_cache(front: Front, wanted: int) -> None:

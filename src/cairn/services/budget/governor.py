@@ -15,6 +15,7 @@ from cairn.runtime import clock
 from cairn.services.budget import forecast
 from cairn.services.budget.freeing import (
     cut_history,
+    drop_oldest_ids,
     evict_cache,
     free_anchors,
     freeze_only,
@@ -116,6 +117,10 @@ class Governor:
             await self._divide_if_harmless()
         await self._grant_shares()
         await self._offer_unused_room()
+        if gauge.ids_excess():
+            await drop_oldest_ids(
+                self._front.cluster, gauge.ids_excess() / self._meter.parity_cost()
+            )
         # Apart, as a trickle of remote media must not put off a cut, nor stand in for one.
         if gauge.cache_excess():
             await evict_cache(self._front, gauge.cache_excess())

@@ -43,6 +43,7 @@ from cairn.cluster.shard.budget_classes import CLASSES, ROW_COST, UPLOADS
 from cairn.cluster.site import Site
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.surveying import Ages, Stored, message_ages, stored_layers
+from cairn.rooms.gaps.compacted_ids import IDS_CLASS
 from cairn.runtime.errors import Unavailable
 from cairn.services.budget.declaring import own_shares, share_setting
 from cairn.services.budget.holdings import read_holdings
@@ -235,6 +236,7 @@ class Meter:
     def divided_gauge(self) -> Gauge:
         (space, swelling), parity, nodes = self._space(), self.parity_cost(), self._nodes()
         reserved = self.reserved()
+        cached = reserved[MEDIA_CACHE.name] + reserved[IDS_CLASS.name]
         # Lost engines are made again, and snapshots and segments are replaced by narrow stripes.
         lost, (engine, archive) = spares(nodes) / nodes, self._sizes_of(self._rows())
         remade = engine * self._engine_copies() * lost
@@ -246,12 +248,13 @@ class Meter:
             normal=self._sealed_cost() + self.row_cost() + reserved.total(),
             reserved=reserved.total(),
             working=int(self._usual_hot_bytes() * self._hot_cost()),
-            cached=reserved[MEDIA_CACHE.name],
+            cached=cached,
+            ids=reserved[IDS_CLASS.name],
             shares=sum(shares.values()),
             overdraft=max(0, reserved[UPLOADS.name] - shares[UPLOADS.name]),
             # A standby has no surveys, and its copy simply waits if an outage fills its disks.
             outage=int(remade + narrowing + OUTAGE_WRITES * space) if lost and self.surveys else 0,
-            stranded=int(reserved[MEDIA_CACHE.name] * lost),
+            stranded=int(cached * lost),
             largest_snapshot=int(max([0, *(s.rows.compressed for s in self.surveys)]) * parity),
             swollen_snapshot=int(max([0, *(s.snapshot_bytes for s in self.surveys)]) * parity),
             lent_to_members=self.pool().lent() * ROW_COST,

@@ -21,6 +21,7 @@ from cairn.cluster.shard.tables import TABLES, Keep, Records, Retention, Table, 
 from cairn.rooms.compaction.cutting import CutCounts
 from cairn.rooms.compaction.doubted_sizes import measure_doubted
 from cairn.rooms.compaction.measuring import FloorSurvey, Size, measure_indexes
+from cairn.rooms.gaps.compacted_ids import COMPACTED_IDS, IDS_CLASS
 from cairn.runtime.errors import Unavailable
 from cairn.services.budget.holdings import held_by_class
 from cairn.services.budget.recounting import recounted
@@ -152,14 +153,17 @@ def _is_counted(table: Table) -> bool:
 def survey(shard: Shard, index: int) -> Survey:
     with shard.in_background():
         rows, sealed = count_rows(shard), live_bytes(shard)
-    tables = usage(shard).values()
+    reserved = held_by_class(shard)
+    if size := sealed.pop(COMPACTED_IDS.name):  # Never at level 7, which has no such class.
+        reserved[IDS_CLASS.name] = size
+    tables = [each for name, each in usage(shard).items() if name in sealed]
     return Survey(
         sealed_bytes=sum(sealed.values()),
         parts=sum(table.parts for table in tables),
         hot_bytes=sum(table.hot_bytes for table in tables),
         rows=rows,
         snapshot_bytes=shard.local(Archived).manifest.snapshot_bytes,
-        reserved=held_by_class(shard),
+        reserved=reserved,
     )
 
 

@@ -1,6 +1,6 @@
 """When to free space, and how much. Pure."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
 
 from cairn.rooms.compaction.surveying import Ages
@@ -9,6 +9,8 @@ CLOSES_ABOVE = (0.88, 0.93, 0.95)
 """The share of the space for data at which each `Lane` closes. What is above the last is for
 snapshots, merges and repair."""
 EVICT_ABOVE, EVICT_DOWN_TO = 0.86, 0.83
+IDS_ABOVE, IDS_DOWN_TO = 0.80, 0.78
+"""The IDs of compacted messages go well before the disks are crowded."""
 ALL_FULL = 0.90
 """The use with every class at its share, and lasting data at the point where it is cut."""
 UNDIVIDED_FULL = 0.82
@@ -51,7 +53,7 @@ class Gauge:
     working: int = 0
     """Set aside for the newest rows of history, until they are sealed."""
     cached: int = 0
-    """The part of `reserved` that can be fetched or made again."""
+    """The part of `reserved` that gives way to all else: the media cache, and `ids`."""
     shares: int = 0
     """Set aside for classes, used or not."""
     overdraft: int = 0
@@ -72,6 +74,8 @@ class Gauge:
     """The part of `normal` that members' own rows take beyond their shares."""
     set_aside: int = 0
     """The part of `data` that returning nodes have kept for the operator."""
+    ids: int = 0
+    """Of compacted messages."""
 
     def lasting(self) -> int:
         """History and the floor. Nothing else can cause a cut."""
@@ -125,11 +129,18 @@ class Gauge:
         others = max(0, self.lasting() - members)
         return max(0, BACKUPS_UP_TO * self.room() - others) / max(1, self.space)
 
+    def ids_excess(self) -> int:
+        """They go first. That is for good, so garbage counts only once it would slow writes."""
+        owned = self.normal + self.working + self.outage + self.stranded
+        excess = owned - IDS_DOWN_TO * self.space if owned > IDS_ABOVE * self.space else 0
+        return min(self.ids, max(int(excess), self._crowding()))
+
     def cache_excess(self) -> int:
         """The cache lives in whatever the others leave unused."""
-        if not self.is_crowded():
-            return 0
-        return min(self.cached, int(self._use() - EVICT_DOWN_TO * self.space))
+        return max(0, min(self.cached, self._crowding()) - self.ids)
+
+    def _crowding(self) -> int:
+        return int(self._use() - EVICT_DOWN_TO * self.space) if self.is_crowded() else 0
 
     def is_crowded(self) -> bool:
         """Whether garbage is about to slow writes."""
@@ -194,6 +205,15 @@ def room_to_keep(now: Gauge, earlier_room: int) -> int:
 def room_for_excused(now: Gauge) -> int:
     """For history that may lie in the idle shares, once the floods that excused it weigh less."""
     return room_to_keep(now, now.room() + now.excusable())
+
+
+def choose_oldest(stretches: Iterable[tuple[int, int]], wanted: float) -> int:
+    """Given each one's last time and size: the time through which they hold so much, or all."""
+    at = 0
+    for at, size in sorted(stretches):  # noqa: B007
+        if (wanted := wanted - size) <= 0:
+            break
+    return at
 
 
 Cut = dict[str, int]
