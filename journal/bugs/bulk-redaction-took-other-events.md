@@ -27,6 +27,6 @@ If 0.6.0 has rewritten the row, the bound comes from the task's number, and the 
 
 **Compacted messages were skipped,** though other servers and devices kept them. Once all that is here is redacted, the job walks other servers' history back from the checkpoint to the user's first membership, and redacts what it finds. That costs a request for each hundred events, and its progress is committed with each redaction. A server that is down ends the search of that room, which the status then names, since a shutdown may be waiting for the job.
 
-**What no server can do.** A redaction must name its target's ID, which is a hash, and so cannot be shortened. A bounded disk cannot hold the IDs of an unbounded number of messages. So one that is gone from here and from every other server cannot be named.
+That left out a message which no other server has. Cuts now [keep IDs while there is space](../ids-of-compacted-messages.md).
 
 **Tests.** `tests/moderation/test_redacting_compacted_messages.py`, and `test_a_soft_failure_after_the_order_stays`.

@@ -1,9 +1,10 @@
 """A bulk redaction has the IDs of compacted messages, or reads them from other servers."""
 
+from tests.known_bugs.steps import compact
 from tests.moderation.moderating import Operator, newcomer
 from tests.moderation.test_bulk_redaction import begin, outcome, redact, redactions, texts
 from tests.move.moving_rig import patched_program
-from tests.rigs.basics import need, parallel, until
+from tests.rigs.basics import SETTINGS, need, parallel, until
 from tests.rigs.members import Member
 
 NO_IDS = """
@@ -59,7 +60,7 @@ if os.path.exists("{tmp_path}/short"):
         spammer.join(room)
     spam, late = ([spammer.say(room) for _ in range(20)] for spammer in (first, second))
     parallel(lambda _: owner.say(room), range(10))
-    home.must("compact", "--room", room, "--keep-newest", "3", "--at-once", "--yes")
+    compact(home, room, 3)
     need(not owner.sees(room, late[-1]), "a cut")
     home.power_off()
     home.start()
@@ -76,3 +77,22 @@ if os.path.exists("{tmp_path}/short"):
     assert until(lambda: not has_ids(), 90)
     assert redact(operator, second.id)["compacted_rooms"] == [room]
     assert late[0] not in str(redactions(owner, room))
+
+
+def test_they_go_after_a_move_and_a_restore(start_cairn, world, tmp_path):
+    old = start_cairn(shards=2, settings=SETTINGS)
+    new = start_cairn(standby=True, server_name=old.server_name, settings=SETTINGS)
+    spammer = newcomer(old)
+    room = spammer.room()
+    spam = [spammer.say(room) for _ in range(20)]
+    compact(old, room, 3)
+    old.run("move", "start", "--to", new.data)
+    old.run("move", "cutover")
+    old.stop()
+    new.run("backup", "--to", tmp_path / "backups")
+    new.stop()
+    spammer.server = restored = world.blank(like=old)
+    restored.must("restore", "--from", tmp_path / "backups", "--keep-sessions")
+    restored.start()
+    assert redact(Operator(restored), spammer.id)["compacted_rooms"] == []
+    assert set(spam) < {each["redacts"] for each in redactions(spammer, room)}

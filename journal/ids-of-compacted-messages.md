@@ -1,0 +1,31 @@
+# The IDs of compacted messages stay while there is space
+
+**The problem.** Devices keep a message after a cut has dropped it here. A redaction must name its ID, and an anchor has only a fingerprint of that. So a bulk redaction skipped every compacted message that no other server gave, even one message on an empty disk.
+
+**The rule.** From level 8 a cut lists the ID and sender of each message that it drops, unless that is a redaction or already empty (`gaps/compacted_ids.py`). The lists are a class of the budget with no share, and are left out of what causes a cut.
+Once the shards own 80% of the space, the governor drops the oldest in the whole cluster, down to 78%. On crowded disks they go before the media cache.
+
+| Option | Why it lost |
+|---|---|
+| Whole IDs in the anchors | An anchor would grow from about 20 bytes to 52. A billion would take 55 GB more, all of it from history |
+| Only in history's unused room | A server that cuts for space has none, and it is the one that compacts |
+| Only for events that no other server has | Nobody knows at the cut which server will keep one |
+| Until the anchor horizon | That moves once anchors take a tenth of the budget, though the disks may have room |
+| A row for each message | A write for each, in every cut. A row now has 256 |
+| Keys in order of time | One range would drop the oldest, but each room's search would read the whole shard's. The time is at the key's end instead, where the parts' indexes show it |
+| Taking each redacted ID out of its row | It writes 13 kB for each redaction. A job reads the room's list of targets once instead |
+
+## What it costs
+
+In process, with 100 senders: 36 bytes a message before parity, which makes 62 on twelve nodes. Cuts of 10,000 messages took 21 to 26 µs of the shard's thread for each, against 17 to 30 without, in three runs each on a busy machine.
+A full server has for them what its classes leave unused, less a tenth of the space. For Kettleworth with its uploads full there is none, and its history is as long as before. Both figures are reckoned.
+
+A backup and a move copy them like any blob. A standby cannot drop them, so a move to a smaller budget can wait for space: lower the old cluster's budget first.
+Once the horizon has passed both a compacted message and its later redaction, another order redacts that message again, which changes nothing.
+
+## What no server can do
+
+A redaction must name its target's whole ID, and no API asks a device for one. From room version 3 an ID is a 256-bit hash, so n of them take 32n bytes in any form. A disk of B bytes therefore lacks some once more than B/32 messages have passed through it, and each that it keeps takes space from something else.
+Cairn gives them up only for data that it has promised to keep, or for the margin that writes need. Cuts before level 8 kept none, and those cannot be made again.
+
+**Tests.** `tests/budget/test_compacted_ids.py` and `tests/moderation/test_redacting_compacted_messages.py`.
