@@ -49,8 +49,8 @@ def cluster(monkeypatch):
     async def gather_reports(access):
         return reports
 
-    async def call_all(operation):
-        return surveys
+    async def call_all(operation, *arguments):
+        return [] if arguments else surveys  # Only the members' holdings take any.
 
     monkeypatch.setattr(meter, "gather_reports", gather_reports)
     monkeypatch.setattr(meter, "allowances", lambda charter: SimpleNamespace(process_logs=0))
