@@ -60,3 +60,5 @@ Now they have no lifetime. The pass that prices a room's rows gives their cost, 
 | Add their cost to the room's sum, with no place | The governor would think it spread evenly. To free half of a flood at the oldest end, it would cut half of the later messages |
 
 **Cost.** That pass looks up one anchor for each body. **Tests.** `tests/budget/test_doubted_bodies_are_weighed.py`.
+
+On a running server with a budget of 25 MB, a peer that served no history sent 600 such messages of 40 kB, with a restart among them. The newest 100 to 130 stayed at any time, the disk stayed under 15 MB, and the room was never frozen.
