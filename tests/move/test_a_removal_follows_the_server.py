@@ -4,10 +4,20 @@ from cairn.cluster.deployment.home import Home
 from cairn.move.partner import OLD_CLUSTER, read_known
 from tests.move.moving_rig import in_thread, move, start_pair
 from tests.operations.test_removed_machines import said_by
+from tests.operations.test_shutting_out_waits_for_nobody import in_every_node
 from tests.operations.test_shutting_out_without_a_node import add_front
 from tests.rigs.basics import until
 from tests.rigs.machines import Machines
 from tests.rigs.waiting import eventually
+
+NEVER_SHUTS_OUT = """
+import asyncio, sys
+
+if "node" in sys.orig_argv and "run" in sys.orig_argv:
+    from cairn.node import revocation
+
+    revocation.Revoker._shut_out = lambda *_: asyncio.sleep(0)
+"""
 
 
 async def remove_a_front(cluster):
@@ -32,13 +42,14 @@ async def test_the_new_cluster_rotates_the_key_that_the_old_one_could_not(start_
     await eventually(is_rotated, 60)
 
 
-def test_so_it_does_if_the_old_one_never_finishes_shutting_the_machine_out(world):
+def test_so_it_does_if_the_old_one_never_finishes_shutting_the_machine_out(world, monkeypatch):
+    in_every_node(world, monkeypatch, NEVER_SHUTS_OUT)
     old, new = Machines(world, "a").up(), world.blank().up("--standby", wait=False)
     add_front(old, "x", via="a")
-    add_front(old, "y", via="x")
     assert until(lambda: (new.data / "cluster.json").exists(), 60)
     said_by(old, "a", "move", "start", "--to", new.data)
-    assert "or removed: y." in said_by(old, "a", "node", "remove", "x")
+    old.spawn("a", "node", "remove", "x")
+    assert until(lambda: Home(old.home("a")).read_charter().roster.revocation, 60)
     known = said_by(old, "a", "key", "export")
     said_by(old, "a", "move", "cutover", "--force")
     old.kill("a")

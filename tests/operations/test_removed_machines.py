@@ -14,6 +14,7 @@ from cairn.node.changes import export_home
 from tests.operations.old_secrets import assert_shut_out, is_answered
 from tests.rigs.basics import until
 from tests.rigs.machines import Machines, Visitor
+from tests.rigs.servers import kill_group
 
 
 def said_by(cluster, machine, *command):
@@ -48,7 +49,7 @@ async def test_a_removed_machine_opens_no_port_and_has_an_old_signing_key(world)
         assert alice.sees(room, event_id)
 
 
-async def test_a_revocation_waits_for_a_node_that_is_down_and_survives_a_power_cut(world):
+async def test_a_revocation_survives_a_power_cut_and_a_second_one(world):
     cluster = Machines(world, "a")
     await to_thread(cluster.up)
     for name in "efg":
@@ -57,12 +58,13 @@ async def test_a_revocation_waits_for_a_node_that_is_down_and_survives_a_power_c
         export_home(Home(cluster.home("a")), cluster.home(name))  # By hand, with no reserve key.
     shutil.copytree(cluster.home("f"), old_disk := cluster.root / "old-disk")
 
-    assert "keeps its access until" in said_by(cluster, "a", "node", "remove", "g")
+    removing = cluster.spawn("a", "node", "remove", "g")
+    assert until(lambda: Home(cluster.home("a")).read_charter().roster.revocation, 60, 0.01)
+    cluster.kill("a")
+    kill_group(removing)
+    cluster.start("f", "a")
     said_by(cluster, "a", "node", "replace", "e", "--export", cluster.home("h"))
     cluster.start("h", name="e")
-    assert until(lambda: "or removed: f." in " ".join(cluster.status("a")["problems"]), 60)
-    cluster.kill("a")
-    cluster.start("a", "f")
     assert until(lambda: not Home(cluster.home("a")).read_charter().roster.revocation, 120)
     cluster.wait()
     for name in "eg":

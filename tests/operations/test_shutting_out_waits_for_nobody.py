@@ -16,15 +16,11 @@ from tests.operations.test_shutting_out_without_a_node import add_front
 from tests.rigs.basics import until
 from tests.rigs.machines import Machines, Visitor
 
-IMPATIENT = """
+FREEZES_AFTER_DRAWING = """
 import sys
 
 if "node" in sys.orig_argv and "run" in sys.orig_argv:
     from cairn.node import revocation
-
-    revocation.ARRIVAL_MS = 1000
-"""
-FREEZES_AFTER_DRAWING = """
     import os, signal
 
     asked = revocation.Revoker.roster_at
@@ -70,9 +66,8 @@ async def test_an_heir_that_was_copied_by_hand_is_not_awaited_and_can_start_late
     await assert_shut_out(old, Home(cluster.home("y")))
 
 
-async def test_nor_for_long_is_a_node_that_has_only_what_the_removed_one_has(world, monkeypatch):
+async def test_nor_is_a_node_that_has_only_what_the_removed_one_has(world):
     """One has never run, and one has lost its data. Each stops, and says what it needs."""
-    in_every_node(world, monkeypatch, IMPATIENT)
     cluster = Machines(world, "a").up()
     add_front(cluster, "x", via="a")
     add_front(cluster, "y", via="x")
@@ -81,8 +76,10 @@ async def test_nor_for_long_is_a_node_that_has_only_what_the_removed_one_has(wor
     assert until(lambda: not any(cluster.home("z").glob("reserve-*")), 120)
     cluster.kill("z")
     shutil.rmtree(cluster.data("z"))
-    said_by(cluster, "a", "node", "remove", "x")
-    assert has_ended(Home(cluster.home("a")))
+    said = said_by(cluster, "a", "node", "remove", "x")
+    assert "no longer let anyone in. y did not answer, so copy secrets/" in said
+    node = Home(cluster.home("a")).read_charter().roster.find("a")
+    assert admin_status(node, Home(cluster.home("x")).admin_secret()) == 401
 
     cluster.start(*"yz")
     for name in "yz":
@@ -95,7 +92,7 @@ async def test_nor_for_long_is_a_node_that_has_only_what_the_removed_one_has(wor
 
 
 async def test_nor_one_that_is_paused_after_drawing_its_key_or_is_leaving(world, monkeypatch):
-    in_every_node(world, monkeypatch, IMPATIENT + FREEZES_AFTER_DRAWING)
+    in_every_node(world, monkeypatch, FREEZES_AFTER_DRAWING)
     cluster = Machines(world).up()
     alice, home, desk = Visitor(cluster), Home(cluster.home("a")), Home(cluster.root / "seed")
     event_id = alice.say(room := alice.room())

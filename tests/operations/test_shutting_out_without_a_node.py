@@ -1,12 +1,9 @@
 """A node that is down holds up no revocation, and comes back by itself."""
 
 import shutil
-from asyncio import to_thread
 
 import pytest
 
-from cairn.cli.commands import node
-from cairn.cluster.deployment import reserve_keys
 from cairn.cluster.deployment.home import Home
 from tests.operations.old_secrets import admin_status, assert_shut_out
 from tests.operations.test_removed_machines import said_by
@@ -43,7 +40,7 @@ async def test_a_machine_is_shut_out_while_the_first_node_is_down(world, names):
 
 
 @pytest.mark.parametrize(("names", "dead"), [("a", "x"), ("abc", "c")])
-async def test_a_replacement_that_has_not_started_holds_up_nothing(world, monkeypatch, names, dead):
+async def test_a_replacement_that_has_not_started_holds_up_nothing(world, names, dead):
     cluster = Machines(world, names).up()
     alice, home, old = Visitor(cluster), Home(cluster.home("a")), Home(cluster.home(dead))
     event_id = alice.say(room := alice.room())
@@ -52,9 +49,7 @@ async def test_a_replacement_that_has_not_started_holds_up_nothing(world, monkey
         cluster.wait("ready")
     else:
         add_front(cluster, dead, via="a")
-    monkeypatch.setattr(reserve_keys, "ARRIVAL_MS", 0)
-    arguments = ["replace", dead, f"--export={cluster.home('y')}", f"--dir={home.path}"]
-    await to_thread(node.command.main, arguments, standalone_mode=False)
+    said_by(cluster, "a", "node", "replace", dead, "--export", cluster.home("y"))
     assert until(lambda: (now := home.read_charter().roster).trust and not now.revocation, 120)
     assert admin_status(home.read_charter().roster.find("a"), old.admin_secret()) == 401
 
@@ -72,7 +67,7 @@ def test_the_key_of_an_export_is_not_listed_against_the_machine_that_wrote_it(wo
     add_front(cluster, "x", via="a")
     add_front(cluster, "y", via="x")
     assert [path.name for path in cluster.home("y").glob("reserve-*")] == ["reserve-of-y.pem"]
-    assert "or removed: y." in said_by(cluster, "a", "node", "remove", "x")
+    assert "y did not answer, so copy secrets/" in said_by(cluster, "a", "node", "remove", "x")
 
 
 def test_a_command_machine_goes_by_the_nodes_that_answer(world):

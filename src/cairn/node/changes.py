@@ -17,6 +17,7 @@ from cairn.cluster.deployment.allowances import check_budget
 from cairn.cluster.deployment.health import Health, examine
 from cairn.cluster.deployment.home import Home, SetupError, explaining_a_full_disk, write_whole
 from cairn.cluster.deployment.live_credentials import REREAD_AFTER_S
+from cairn.cluster.deployment.overdue_nodes import read_overdue
 from cairn.cluster.deployment.repair import count_unaudited
 from cairn.cluster.deployment.reports import NodeReport, gather_reports
 from cairn.cluster.deployment.reserve_keys import EXPORTED, forget_reserves
@@ -129,8 +130,7 @@ async def remove_nodes(
         new = replace(old, nodes=marked if has_storage else old.nodes, evicted=evicted)
         return revoking(access.home, new, list(gone))
 
-    if has_storage:
-        await _require_majority_without(access, names)
+    await _require_majority_without(access, names)
     if has_storage or any(node.name in named for node in roster.evicted):
         await edit_roster(access, begin, consent.judge)
     for node in gone.values():
@@ -256,7 +256,7 @@ async def wait_until_joined(access: Access, name: str, progress: Progress) -> No
 
 
 async def wait_until_revoked(access: Access, progress: Progress) -> list[str]:
-    """Gives the reason, if removed machines cannot be shut out until the operator acts."""
+    """Gives what the operator must know. Fails if the machines keep their access for now."""
     announce = partial(announce_removal, access)
     while True:
         health = await examine(access)
@@ -264,13 +264,13 @@ async def wait_until_revoked(access: Access, progress: Progress) -> list[str]:
         if (revocation := health.roster.revocation) is None:
             # The other cluster of a move that has ended may be gone, so nothing waits for it.
             await persist(announce, POLL_S, LOG_PATIENCE_S)
-            return []
+            return ["The old secrets/ no longer let anyone in.", *await _left_out(access, health)]
         # Asked twice, as every connection is closed once, which can cost a node's report.
         if health.revocation_awaits():
             await asyncio.sleep(REREAD_AFTER_S)  # For every node to take up a new list.
             await come_back_for_stopped_node(access.home)
             if (await examine(access)).revocation_awaits():
-                return found
+                raise SetupError(" ".join(found))
         standing = Standing.parse(view.departure, view.arrival) if view else None
         if revocation.is_shut_out and standing and is_moving(access.charter, standing):
             if untold := ", ".join(await persist(announce, POLL_S, LOG_PATIENCE_S)):
@@ -278,9 +278,20 @@ async def wait_until_revoked(access: Access, progress: Progress) -> list[str]:
                     f"The move's other cluster did not answer at {untold}. It shuts the machine "
                     "out as soon as one of its nodes reaches this cluster."
                 )
-            return found
+            return found + await _left_out(access, health)
         progress("Rotating the signing key." if revocation.is_shut_out else "Taking up new keys.")
         await asyncio.sleep(POLL_S)
+
+
+async def _left_out(access: Access, health: Health) -> list[str]:
+    if (trust := health.roster.trust) is None:
+        return []
+    overdue = await persist(partial(read_overdue, access.log, trust), POLL_S, LOG_PATIENCE_S)
+    return [
+        f"{name} did not answer, so copy secrets/ and cluster.json to it again before it starts."
+        for name in overdue.silent
+        if name in health.down()
+    ]
 
 
 async def wait_for(

@@ -39,6 +39,9 @@ class LogPart(Protocol):
     async def pass_on_lead(self, heirs: Sequence[str]) -> bool:
         """To the first of these nodes that votes. Returns whether this one led."""
 
+    async def never_seated(self) -> list[str]:
+        """The storage nodes that, by this one's copy, the log can start without."""
+
     def start(self, server: Server) -> None: ...
 
     async def stop(self, *, is_gentle: bool) -> None: ...
@@ -61,6 +64,9 @@ class WithoutEtcd:
 
     async def pass_on_lead(self, heirs: Sequence[str]) -> bool:
         return False
+
+    async def never_seated(self) -> list[str]:
+        return []
 
     async def before_erasing(self) -> None:
         pass

@@ -12,6 +12,7 @@ from cairn.node.changes import add_node, set_aside_if_lost
 from cairn.node.consent import CostsHistory
 from cairn.node.directories import NodeDirectory
 from cairn.node.etcd.standing import survey
+from cairn.node.witnesses import Witnesses
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.retrying import persist
 
@@ -26,6 +27,7 @@ async def readmit(home: Home, name: str) -> None:
     """Return once the roster no longer lists the node as evicted."""
     access = Access(home)
     try:
+        await Witnesses(access, name).await_majority()
         while refusal := await persist(partial(_try_readmitting, access, name), POLL_S):
             logger.warning("%s was evicted, and cannot come back yet. %s", name, refusal)
             refused, retry_at = access.charter, monotonic_s() + REFUSED_REST_S

@@ -9,8 +9,8 @@ stores a `Revocation` in the roster, and the first of its nodes that is running 
 4. Every node is given a new admin secret.
 5. The signing key is rotated.
 
-A node that is down has its reserve key listed (`deployment.reserve_keys`). Any other is awaited for
-a few minutes at most (`deployment.overdue_nodes`). If it had already drawn a key, all draw again:
+A node that is down has its reserve key listed (`deployment.reserve_keys`). Any other is left off
+the list (`deployment.overdue_nodes`). If it had already drawn a key, all draw again:
 were it only paused, its etcd would wake as a member that still lets the removed machine in.
 """
 
@@ -28,16 +28,14 @@ from cairn.cluster.deployment.access import Access, roster_version
 from cairn.cluster.deployment.certificates import (
     derive_secret,
     draw_key,
-    has_key,
     is_in_force,
     new_trust,
 )
 from cairn.cluster.deployment.home import Charter, Home, SetupError, write_whole
 from cairn.cluster.deployment.live_credentials import REREAD_AFTER_S
-from cairn.cluster.deployment.overdue_nodes import read_overdue, store_overdue
+from cairn.cluster.deployment.overdue_nodes import Overdue, read_overdue, store_overdue
 from cairn.cluster.deployment.reports import REPORT_TIMEOUT_S, ask_every_node
 from cairn.cluster.deployment.reserve_keys import (
-    ARRIVAL_MS,
     PROVISIONAL,
     come_back,
     forget_reserves,
@@ -77,7 +75,6 @@ class Revoker:
         self.access = access
         self.log_part = log_part
         self._silent_since: dict[str, float] = {}
-        self._awaited_since: dict[str, float] = {}
 
     async def step(self) -> None:
         roster = self.access.charter.roster
@@ -85,11 +82,9 @@ class Revoker:
             await self._make_up_for_absence()
         if revocation is None:
             self._silent_since.clear()
-            self._awaited_since.clear()
             return
         present = await self._find_present(roster)
         if not present or present[0].name != self.access.node:
-            self._awaited_since.clear()
             return
         if revocation.is_shut_out:
             await self._rotate(roster)
@@ -122,8 +117,10 @@ class Revoker:
         self, roster: Roster, revocation: Revocation, present: list[NodeEntry]
     ) -> None:
         absent = [node.name for node in roster.startable() if node not in present]
+        if sum(node.is_storage for node in present) < quorum(len(roster.storage())):
+            return  # A member that left the log to join again could not start it.
         reserves = await usable_reserves(self.access, roster) if absent else {}
-        if not await self._may_go_on(roster, revocation, absent, set(absent) - reserves.keys()):
+        if not await self._leave_out(roster, revocation, set(absent) - reserves.keys()):
             return
         # Also before step 2, as a new key is vouched for by only so many earlier ones.
         if await self._renew_one_member(roster, present):
@@ -141,30 +138,17 @@ class Revoker:
             new = replace(roster, trust=replace(revocation.trust, certificates=sorted(listed)))
         await swap_roster(self.access, roster, new)
 
-    async def _may_go_on(
-        self, roster: Roster, revocation: Revocation, absent: list[str], keyless: set[str]
-    ) -> bool:
-        """Whether all who are leaving, or absent with no key to list, have had their time."""
-        log, now = self.access.log, monotonic_s()
-        leaving = {node.name for node in roster.storage() if node.is_leaving}
-        since = {name: self._awaited_since.get(name, now) for name in keyless | leaving}
-        self._awaited_since = since
-        late = {name for name in since if now >= since[name] + ARRIVAL_MS / 1000}
-        old = await read_overdue(log, revocation)
-        if not _is_listed(roster, revocation):
-            late.update(old.copied)
-        running = [node for node in roster.storage() if node.name not in absent]
-        if len(running) < quorum(len(roster.storage())):
-            late.clear()  # A member that left the log to join again could not start it.
-        silent, left = keyless & {*old.silent, *late}, leaving & {*old.leaving, *late}
-        if _is_listed(roster, revocation) and not silent <= set(old.silent):
+    async def _leave_out(self, roster: Roster, revocation: Revocation, keyless: set[str]) -> bool:
+        """Record the absent nodes that have no key to list. False if all must first draw again."""
+        old = await read_overdue(self.access.log, revocation.trust)
+        if _is_listed(roster, revocation) and not keyless <= set(old.silent):
             await self._draw_again(roster, revocation, revocation.trust.certificates)
             return False
-        if (new := replace(old, silent=sorted(silent), leaving=sorted(left))) != old:
-            await store_overdue(log, new)
-            if dropped := ", ".join(sorted(silent - set(old.silent))):
+        if (new := Overdue(old.trust, sorted(keyless))) != old:
+            await store_overdue(self.access.log, new)
+            if dropped := ", ".join(sorted(keyless - set(old.silent))):
                 logger.warning("The removed machines are being shut out without %s", dropped)
-        return (silent, left) == (keyless, leaving)
+        return True
 
     async def _draw_again(self, roster: Roster, revocation: Revocation, kept: list[bytes]) -> None:
         again = replace(revocation, trust=replace(new_trust(self.access.home), certificates=kept))
@@ -219,8 +203,8 @@ def revoking(home: Home, roster: Roster, names: Sequence[str]) -> Roster:
     return replace(roster, revocation=Revocation(sorted({*earlier, *names}), trust))
 
 
-async def draw_for_copy(access: Access, name: str) -> None:
-    """Draw this machine's next key at once, so that a copy that is made for that node stays good.
+async def draw_for_copy(access: Access) -> None:
+    """Draw this machine's next key at once, so that a copy that is made for a node stays good.
 
     Never on a machine that is being shut out, as the node would have that key listed.
     """
@@ -231,11 +215,6 @@ async def draw_for_copy(access: Access, name: str) -> None:
     if any(directory.run.is_awake() for directory in staying):
         drawing = partial(_draw_key, home, roster, revocation.trust)
         await persist(drawing, STEP_INTERVAL_S, REPORT_TIMEOUT_S)
-    elif not has_key(home, revocation.trust.name):
-        return
-    if (node := roster.find(name)) and not node.is_storage:
-        old = await read_overdue(access.log, revocation)
-        await store_overdue(access.log, replace(old, copied=sorted({*old.copied, name})))
 
 
 async def _draw_key(home: Home, roster: Roster, coming: Trust) -> bytes:

@@ -58,6 +58,7 @@ from cairn.node.scrubbing import Scrubber
 from cairn.node.set_aside import kept_copies
 from cairn.node.settings import HttpSettings, ProcessSettings, StartSettings, TlsSettings
 from cairn.node.sizing import worker_counts
+from cairn.node.witnesses import Witnesses
 from cairn.node.workers import Workers
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.randomness import chance
@@ -102,6 +103,8 @@ class Supervisor:
         ports = [own_lanes, loan.lanes] if loan and loan.lanes else [own_lanes]
         self._workers = Workers(self._access, directory, settings, counts, ports, log.take_line)
         self._scrubber: Scrubber | None = None
+        self._files: FragmentFiles | None = None
+        self._witnesses = Witnesses(self._access, name)
         self._tasks = Tasks()
         own_address = self._access.address_of(self._entry)
         self._links = LinkWatch(
@@ -137,10 +140,41 @@ class Supervisor:
         self._server.provide(home, reserve_keys.read_roster, reserve_keys.show_endorsements)
         self._server.provide(self, node_report)
         self._server.provide(self._access, seen_alive)
+        self._server.handlers.is_complete = False
+        await self._open_ports()
+        if not self._access.charter.is_local:
+            self._tasks.repeat(self._check_access, FITNESS_INTERVAL_S)
+        logger.info("Started as process %d", os.getpid())
+        witnessed = self._tasks.spawn(self._witnesses.await_majority(self._log_part.never_seated))
+        await asyncio.wait([witnessed, self._stop], return_when=asyncio.FIRST_COMPLETED)
+        if has_started := not self._stop.done():
+            witnessed.result()
+            self._start_parts()
+
+        is_gentle = await self._stop and has_started
+        logger.info("Draining" if is_gentle else "Stopping")
+        has_drained = is_gentle and await self._drain()
+        await self._workers.stop(is_gentle=is_gentle, has_drained=has_drained)
+        self._tasks.cancel()
+        if is_gentle:
+            await self._drainer.finish()
+        await self._log_part.stop(is_gentle=is_gentle)
+        self._server.close()
+        if self._files:
+            self._files.close()
+        await self._access.close()
+        if self._refusal:
+            raise self._refusal
+        if self._has_lost_directory():
+            raise SetupError(f"{self._directory.path} was erased while the node was running.")
+
+    def _start_parts(self) -> None:
+        """All that reads or changes data, or believes another node."""
         self._server.provide(Board(), add_activity, read_activity)
-        files = None
         if self._entry.is_storage:
-            files = FragmentFiles(self._directory.vault, self._log_part.before_erasing)
+            self._files = files = FragmentFiles(
+                self._directory.vault, self._log_part.before_erasing
+            )
             serve_fragments(self._server, files)
             self._meter.counters = {self._directory.vault.name: files.usage.read}
             self._scrubber = Scrubber(files, self._directory.path / "scrubbed")
@@ -152,13 +186,12 @@ class Supervisor:
         revoker = revocation.Revoker(self._access, self._log_part)
         self._server.provide(revoker, *revocation.OFFERED)
         self._server.provide(self._drainer, drainer.advance_drain, drainer.note_clients_gone)
-        await self._open_ports()
+        self._server.handlers.is_complete = True
         self._tasks.repeat(self._drainer.tend, drainer.TEND_INTERVAL_S)
         self._tasks.repeat(revoker.step, revocation.STEP_INTERVAL_S)
         if self._access.charter.is_standby:
             self._tasks.repeat(InheritedRemovals(self._access).settle, FOLLOW_INTERVAL_S)
         if not self._access.charter.is_local:
-            self._tasks.repeat(self._check_access, FITNESS_INTERVAL_S)
             self._tasks.repeat(self._keep_reserve, FOLLOW_INTERVAL_S)
             elector = Elector(self._access, self._directory, self._entry)
             self._tasks.repeat(elector.step, FOLLOW_INTERVAL_S)
@@ -167,25 +200,9 @@ class Supervisor:
             self._workers.start()
         self._tasks.repeat(self._check_place, FOLLOW_INTERVAL_S)
         self._tasks.repeat(self._check_fitness, FITNESS_INTERVAL_S)
-        self._tasks.repeat(partial(asyncio.to_thread, home.mend_charter), FITNESS_INTERVAL_S)
-        logger.info("Started as process %d", os.getpid())
-
-        is_gentle = await self._stop
-        logger.info("Draining" if is_gentle else "Stopping")
-        has_drained = is_gentle and await self._drain()
-        await self._workers.stop(is_gentle=is_gentle, has_drained=has_drained)
-        self._tasks.cancel()
-        if is_gentle:
-            await self._drainer.finish()
-        await self._log_part.stop(is_gentle=is_gentle)
-        self._server.close()
-        if files:
-            files.close()
-        await self._access.close()
-        if self._refusal:
-            raise self._refusal
-        if self._has_lost_directory():
-            raise SetupError(f"{self._directory.path} was erased while the node was running.")
+        self._tasks.repeat(
+            partial(asyncio.to_thread, self._access.home.mend_charter), FITNESS_INTERVAL_S
+        )
 
     async def _drain(self) -> bool:
         """False if that is left to each worker."""
@@ -202,7 +219,7 @@ class Supervisor:
             disk=await self._meter.parts(),
             free_bytes=self._free_bytes(),
             is_voting=self._log_part.is_voting,
-            log_state=self._log_part.state,
+            log_state=self._witnesses.state or self._log_part.state,
             shard_workers=[prefix + child.program.name for child in workers.shard_workers],
             fronts=[prefix + child.program.name for child in workers.fronts],
             is_serving=workers.is_serving and not self._stop.done(),

@@ -219,7 +219,7 @@ def replace(
     if is_revoking and wait:
         see_off(directory)
     elif is_revoking:
-        click.echo(f"The old machine is shut out within minutes. {NEW_SECRETS}")
+        click.echo(f"The old machine has access until cairn status says ready. {NEW_SECRETS}")
 
 
 @command.command()
@@ -274,12 +274,12 @@ def _welcome(directory: Path, name: str, export: Path | None, wait: bool | None)
         if not home.nodes.exists():  # No node keeps its admin secret fresh.
             with_access(directory, revocation.fetch_admin_secret)
         reserve = b""
-        with suppress(Unavailable):  # A removal then waits for the node, and says so.
+        with suppress(Unavailable):  # If a removal leaves the node out, it says so.
             reserve = with_access(directory, lambda access: reserve_for_export(access, name))
         changes.export_home(home, export, name, reserve)
     elif not home.read_charter().is_local:
-        with suppress(Unavailable):  # A removal then waits for the node, and says so.
-            with_access(directory, lambda access: revocation.draw_for_copy(access, name))
+        with suppress(Unavailable):  # If a removal leaves the node out, it says so.
+            with_access(directory, revocation.draw_for_copy)
     is_launched = RunDirectory(home.path).holder() is not None
     if not is_launched:
         click.echo(f"Copy {export or f'{home.path}, without nodes/,'} privately to the machine.")
@@ -300,7 +300,7 @@ def see_off(directory: Path) -> None:
     else:
         with show_progress() as progress:
             said = with_access(directory, partial(changes.wait_until_revoked, progress=progress))
-    click.echo(" ".join([*(said or ["The old secrets/ no longer let anyone in."]), NEW_SECRETS]))
+    click.echo(" ".join([*said, NEW_SECRETS]))
 
 
 def _own_name(home: Home, directory: Path, given: str | None) -> str:

@@ -10,7 +10,6 @@ from msgspec import structs
 from cairn.cluster.admission_queue import OVERLOADED_AFTER_S
 from cairn.cluster.commit.ensembles import read_ensembles
 from cairn.cluster.deployment.access import Access
-from cairn.cluster.deployment.overdue_nodes import Overdue, read_overdue
 from cairn.cluster.deployment.repair import Demand, find_lost_blobs, gather_verdicts, make_demand
 from cairn.cluster.deployment.reports import (
     Absences,
@@ -20,7 +19,6 @@ from cairn.cluster.deployment.reports import (
     read_absences,
     recorded_disks,
 )
-from cairn.cluster.deployment.reserve_keys import usable_reserves
 from cairn.cluster.deployment.zones import storage_by_zone
 from cairn.cluster.directory import VIEW_SPAN, View, parse_view
 from cairn.cluster.ownership.placement import is_resizing
@@ -62,9 +60,6 @@ class Health:
     absences: Absences = field(default_factory=Absences)
     outdated: list[str] = field(default_factory=list)
     """Like `estranged`, for nodes that run a release before 0.6.0."""
-    reserved: Collection[str] | None = ()
-    """Nodes that a revocation can go on without. None if the log has paused, as it may for one."""
-    overdue: Overdue = field(default_factory=lambda: Overdue(""))
 
     def disk_of(self, node: str) -> dict[str, int]:
         """By part. A node that is down counts as it last reported, unless it is written off."""
@@ -212,13 +207,10 @@ class Health:
         return found
 
     def revocation_awaits(self) -> list[str]:
-        """The nodes for which the shutting out of removed machines still waits."""
-        roster = self.roster
-        if self.reserved is None:
-            return []
-        away = {*self.down(), *(node.name for node in roster.evicted)}.difference(self.reserved)
-        leaving = {node.name for node in roster.nodes if node.is_leaving}
-        return sorted(away.difference(self.overdue.silent) | leaving - set(self.overdue.leaving))
+        """The storage nodes that are down, if so many are that nobody can be shut out."""
+        nodes = self.roster.storage()
+        down = [node.name for node in nodes if not self.reports[node.name]]
+        return down if 2 * len(down) >= len(nodes) else []
 
     def describe_revocation(self) -> list[str]:
         if (revocation := self.roster.revocation) is None:
@@ -232,8 +224,8 @@ class Health:
             ]
         if awaited := ", ".join(self.revocation_awaits()):
             return [
-                f"{machine} keeps its access until these are running, or removed: {awaited}. "
-                "After five minutes it is shut out without them, if most storage nodes are running."
+                f"{machine} keeps its access until most storage nodes are running. "
+                f"Start or remove some of these: {awaited}."
             ]
         return []
 
@@ -327,18 +319,13 @@ async def examine(access: Access) -> Health:
     roster, reports = access.charter.roster, await gather_reports(access)
     has_voter = any(report and report.is_voting for report in reports.values())
     view = ledgers = None
-    overdue = Overdue("")
     disks: Disks = {}
-    absences, stores = Absences(), [reports[node.name] for node in roster.storage()]
-    reserved: Collection[str] | None = () if stores.count(None) > spares(len(stores)) else None
+    absences = Absences()
     if has_voter:
         with contextlib.suppress(TimeoutError, Unavailable):
             view = await asyncio.wait_for(_read_view(access.log), VIEW_PATIENCE_S)
             if view:
                 await access.catch_up()
-                reserved = await usable_reserves(access, roster)
-                if roster.revocation:
-                    overdue = await read_overdue(access.log, roster.revocation)
             view = view and await after_handovers(access.log, view)
             found = await read_ensembles(access.log)
             ledgers = {index: set(ensemble.members) for index, ensemble in found.items()}
@@ -356,8 +343,6 @@ async def examine(access: Access) -> Health:
         ledgers=ledgers,
         recorded_disks=disks,
         absences=absences,
-        reserved=reserved,
-        overdue=overdue,
     )
     if view is None:
         return health

@@ -1,14 +1,13 @@
-"""The nodes for which a revocation has stopped waiting.
+"""The nodes that a revocation has left off its list, as they were silent and had no reserve key.
 
-It waits a while for a node that is leaving, as that would begin another, and for a silent one with
-no reserve key to list, as that must then be given new files. One node times the wait, and keeps the
-outcome in the log for its successor and for `cairn status`.
+They must be given new files. The log keeps their names for whichever node carries the revocation
+on, and for the command that waits for it.
 """
 
 import msgspec
 
 from cairn.cluster.directory import decode, encode
-from cairn.cluster.roster import Revocation
+from cairn.cluster.roster import Trust
 from cairn.storage.log import Change, Log, read_key
 
 _KEY = b"n/overdue"
@@ -18,13 +17,10 @@ class Overdue(msgspec.Struct, frozen=True):
     trust: str
     """The name of the list of keys that is being drawn. It holds for no other."""
     silent: list[str] = []
-    leaving: list[str] = []
-    copied: list[str] = []
-    """New fronts whose copy has another machine's next key, so that nothing need wait for them."""
 
 
-async def read_overdue(log: Log, revocation: Revocation) -> Overdue:
-    stored, name = await read_key(log, _KEY), revocation.trust.name
+async def read_overdue(log: Log, trust: Trust) -> Overdue:
+    stored, name = await read_key(log, _KEY), trust.name
     found = decode(stored, type=Overdue) if stored else None
     return found if found and found.trust == name else Overdue(name)
 

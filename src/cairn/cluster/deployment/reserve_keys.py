@@ -33,7 +33,6 @@ from cairn.cluster.directory import decode, encode
 from cairn.cluster.roster import NodeEntry, Roster, Trust
 from cairn.net.rpc.peers import Dialer, remote, split_address
 from cairn.protocol.errors import MatrixError
-from cairn.runtime.clock import now_ms
 from cairn.runtime.errors import Unavailable
 from cairn.storage.log import Change, Log, read_key, read_keys
 
@@ -42,8 +41,6 @@ PROVISIONAL = "provisional-"
 EXPORTED = "reserve-of-{}.pem"
 ASKING_TIMEOUT_S = 10.0
 """For two handshakes and three calls."""
-ARRIVAL_MS = 300_000
-"""The longest that a revocation awaits a node. Going on without it may pause the log."""
 
 
 class Reserve(msgspec.Struct, frozen=True):
@@ -55,6 +52,7 @@ class Reserve(msgspec.Struct, frozen=True):
     exported_by: list[str] | None = None
     """If it came with an export: the nodes on whose machine that was written."""
     usable_at_ms: int = 0
+    """Only 0.7.0 sets or heeds this."""
 
     def is_safe_from(self, node: str, revoked: list[str]) -> bool:
         holders = [node] if self.exported_by is None else self.exported_by
@@ -86,8 +84,7 @@ async def reserve_for_export(access: Access, name: str) -> bytes:
         return b""
     pem = certificates.next_key(home, roster)
     here = [each.name for each in roster.startable() if _files(home, each.name)]
-    usable_at_ms = now_ms() + ARRIVAL_MS if node.is_storage else 0
-    row = Reserve(node.generation, trusted, certificates.public_half(pem), here, usable_at_ms)
+    row = Reserve(node.generation, trusted, certificates.public_half(pem), here)
     (is_stored,) = await access.log.commit([Change([(key, stored)], [(key, encode(row))])])
     return pem if is_stored else b""
 
@@ -135,8 +132,6 @@ async def usable_reserves(access: Access, roster: Roster) -> dict[str, bytes]:
     for node, row in zip(nodes, rows, strict=True):
         if row and (reserve := decode(row, type=Reserve)).generation == node.generation:
             if not reserve.is_safe_from(node.name, revocation.nodes):
-                continue
-            if listed is None and now_ms() < reserve.usable_at_ms:
                 continue
             is_in_force = certificates.is_in_force(access.home, Trust(reserve.drawn_under))
             if is_in_force and (listed is None or reserve.certificate in listed.certificates):

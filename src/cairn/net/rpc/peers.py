@@ -63,9 +63,17 @@ def for_client(declared: Remote[S, P, R]) -> Remote[S, P, R]:
     return declared
 
 
+class Handlers(dict[str, Handler]):
+    is_complete = True
+    """Otherwise the process is starting, and may yet provide what it is asked for."""
+
+    def __missing__(self, name: str) -> Handler:
+        raise KeyError(name) if self.is_complete else Unavailable("That node is starting")
+
+
 class Server:
     def __init__(self) -> None:
-        self.handlers: dict[str, Handler] = {_GREETING: self._on_greeting}
+        self.handlers = Handlers({_GREETING: self._on_greeting})
         self._latest: dict[tuple[bytes, str], tuple[int, Connection]] = {}
         """Each dialer's connection to each of our addresses, with its number."""
         self._listeners: list[asyncio.Server] = []

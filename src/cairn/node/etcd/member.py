@@ -33,7 +33,7 @@ from cairn.node.etcd.own_copy import OwnCopy, fold_base, read_base
 from cairn.node.etcd.process import EtcdProcess
 from cairn.node.etcd.pulse import Pulse
 from cairn.node.etcd.record_check import RecordCheck
-from cairn.node.etcd.recovery import Generation, Testimony
+from cairn.node.etcd.recovery import Generation, Testimony, never_seated
 from cairn.node.etcd.standing import Admission, Founding, Phase, Standing, Ticket, survey
 from cairn.node.etcd.upkeep import shrink_database
 from cairn.node.etcd.wal import DamagedCopy
@@ -213,6 +213,10 @@ class Member:
         return Testimony(
             copy.summary, copy.seats, known, self._is_seated, is_unbroken, has_run or copy.is_torn
         )
+
+    async def never_seated(self) -> list[str]:
+        names = [node.name for node in self._access.charter.roster.storage()]
+        return never_seated(names, {self._entry.name: await self.testimony()}, names)
 
     async def end_member(self) -> Ticket:
         async with self._changing:
