@@ -50,3 +50,11 @@ Their certificates carry no name of the trusted keys, which tells them apart in 
 
 A number in each heartbeat, and one more key in each join. A node that starts, and a command on a machine with no running node, first ask every node for its level, which takes up to 1.5 s if one hangs.
 The schema's check sees types and version numbers only. A change of meaning, or of a row packed by hand, has to be put behind the level by whoever makes it.
+
+## Dropping level 6
+
+0.8.0 runs at levels 7 and 8. Older data opens at 7 with every node stopped, and a cluster that runs at 6 is refused: the nodes that answer decide, not the directory.
+Finalizing to 7 used to shut out machines that releases before 0.6.0 had only dropped. The commit that raises an old log's level now does that, so only a supervisor may make it, and a worker waits.
+Real clusters of three nodes of 0.5.0 and 0.6.0 were refused while running, opened when stopped, and finalized with every message. 0.6.0 then refused the directories.
+
+A wrong guess: raising the constant also changed the default of four stored fields, which the schema's test caught. They keep 6.

@@ -31,3 +31,10 @@ A revocation still waited without end for a copy that was made by hand, a node t
 It still waits while half of the storage nodes have never run, since a member that left the log could then not start it again.
 
 **Test.** `tests/operations/test_shutting_out_waits_for_nobody.py`.
+
+## The five minutes went too
+
+A second reader, a model, called that wait a hole by a bound of ours, and `remove` exited with 0 during it. A revocation now goes on without any node that has been silent for ten seconds, and does not wait at all for one that is leaving.
+`remove` is refused unless most storage nodes are running, fails if they stop meanwhile, and names each node that was left out.
+
+**Cost.** Replacing one of three storage nodes pauses the log for some seconds, unless the new node starts within ten. Removing several nodes can take a round of new keys for each. A node that was copied by hand and has never run needs its files again. The first and third options in the table above were judged by those costs alone, and not against the access that they leave.

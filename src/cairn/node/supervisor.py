@@ -146,7 +146,8 @@ class Supervisor:
             self._tasks.repeat(self._check_access, FITNESS_INTERVAL_S)
         logger.info("Started as process %d", os.getpid())
         witnessed = self._tasks.spawn(self._witnesses.await_majority(self._log_part.never_seated))
-        await asyncio.wait([witnessed, self._stop], return_when=asyncio.FIRST_COMPLETED)
+        self._stop.add_done_callback(lambda _: witnessed.cancel())
+        await asyncio.wait([witnessed])
         if has_started := not self._stop.done():
             witnessed.result()
             self._start_parts()
