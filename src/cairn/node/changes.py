@@ -31,7 +31,7 @@ from cairn.move.removals import announce_removal
 from cairn.move.state import Standing
 from cairn.node.consent import NO_CONSENT, Consent
 from cairn.node.directories import NodeDirectory, RunDirectory
-from cairn.node.etcd.recovery import never_seated
+from cairn.node.etcd.recovery import Testimony, never_seated
 from cairn.node.etcd.standing import ask_each, declare_lost, testimony
 from cairn.node.founding import create_access_secrets
 from cairn.node.identity import has_joined_here
@@ -196,7 +196,13 @@ async def give_up_on(access: Access, names: list[str], progress: Progress) -> No
     named = [find_node(access, name) for name in names]
     excess = len(set(named) & set(nodes)) - most
     if excess > 0:
-        heard = await ask_each(nodes, lambda at: access.dialer.call(at, testimony), LOG_PATIENCE_S)
+
+        async def hear(address: str) -> Testimony:
+            """A node that has just started may still be waiting for its witnesses."""
+            return await persist(partial(access.dialer.call, address, testimony), POLL_S)
+
+        reports = await gather_reports(access)
+        heard = await ask_each([node for node in nodes if reports[node.name]], hear, LOG_PATIENCE_S)
         excess -= len(never_seated([node.name for node in nodes], heard, names))
     if excess > 0:
         raise SetupError(f"The data survives the loss of {most} of {len(nodes)} nodes, not more.")
