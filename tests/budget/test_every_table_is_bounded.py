@@ -25,9 +25,9 @@ ONE_EACH = """1522 3 10 11 20 21 50 51 64 65 76 77 83 90 101 106 110 121 138 153
 208 210 211 214 215 224 227 230 341 550 551 555 680 1000 1050 1200 1320 1560 1563
 2165 2169 2520"""
 """A small row or two for each room, account, device, blob or server that is counted elsewhere."""
-FLOODED_APART = "2 1520 2100 2640"
-"""In `test_floods_that_pass`, `test_cuts_that_would_grow`, `test_skeletons` and
-`test_compacted_ids`."""
+FLOODED_APART = "2 1520 2100 2640 2641 2642"
+"""In `test_floods_that_pass`, `test_cuts_that_would_grow`, `test_skeletons`,
+`test_compacted_ids` and `test_redactions_behind_a_cut`."""
 
 
 def test_every_table_has_a_flood_or_is_listed_with_its_reason():

@@ -5,21 +5,25 @@ from types import SimpleNamespace
 
 import pytest
 
+from cairn.cluster.sealed import settle
 from cairn.cluster.settings import Settings
 from cairn.rooms.compaction import cutting
 from cairn.rooms.compaction.growth import begin_counting
 from cairn.rooms.compaction.operations import compact_room, expire_anchors
-from cairn.rooms.compaction.surveying import message_ages
+from cairn.rooms.compaction.surveying import message_ages, stored_layers
 from cairn.rooms.model import Unknown
 from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.registry import require_room
 from cairn.services.budget import governor
 from cairn.services.budget.freeing import free_anchors
+from tests.budget.floods import noise
 from tests.budget.test_consent import scripted
 from tests.federation.test_outbound_log import Sender, add
 from tests.rigs.local import LocalCluster
 from tests.rigs.time_passing import pass_time
 from tests.rooms.room_rig import ADA, Branch, new_room, receive, say
+from tests.rooms.test_closing_gaps import EVE, TOPIC
+from tests.rooms.test_skeletons import cut, held, with_a_gap
 
 __all__ = ["scripted"]
 
@@ -132,6 +136,7 @@ async def test_the_governor_has_a_frozen_room_shed_its_redactions_once_they_are_
                 room.send(ADA, "m.room.redaction", {"redacts": target})
             shard.pause()
         compact_room(shard, room.room_id)
+        settle(shard)
         return room.room_id
 
     async def growth_after(days, frozen):
@@ -151,3 +156,24 @@ async def test_the_governor_has_a_frozen_room_shed_its_redactions_once_they_are_
         assert await growth_after(80, frozen) > 25_000
         assert await growth_after(100, set()) > 25_000
         assert await growth_after(100, frozen) < 2500
+
+
+async def test_rejected_state_beside_a_gap_counts_as_anchors_and_goes_with_them(local, monkeypatch):
+    def flood(shard):
+        room, _, _ = with_a_gap(shard)
+        for _ in range(20):
+            receive(room, Branch(room).event(EVE, TOPIC, {"topic": noise(10_000)}, ""))
+        cut(room)
+        settle(shard)
+
+    async def anchors():
+        return (await local.call(stored_layers, 0))["anchors"].sealed
+
+    monkeypatch.setattr(OutboundLog, "oldest_event", lambda *_: None)  # No server is away.
+    await local.on_shard(0, flood)
+    assert await anchors() > 100_000, "The governor frees that layer at a tenth of the budget"
+    pass_time(monkeypatch, 400 * DAY_S)
+    front = SimpleNamespace(cluster=local.cluster, settings=Settings({}))
+    while await free_anchors(front, await local.call(message_ages, 0)):
+        pass
+    assert await anchors() < 10_000 and not await local.on_shard(0, held)

@@ -5,10 +5,10 @@ import asyncio
 import pytest
 
 from cairn.rooms.compaction.operations import compact_room, expire_anchors
-from cairn.rooms.store.schema import REDACTION_TARGETS
 from cairn.rooms.sync.catch_up import Question, Want, catch_up
 from cairn.rooms.views.news import View, Viewer
 from cairn.rooms.views.standing import standing_of
+from cairn.rooms.write.redaction_targets import targets_from
 from tests.client.readers import SLIDING, room_filter, section, timeline
 from tests.federation.scenes import crash
 from tests.rooms.conftest import on_shard  # noqa: F401
@@ -72,7 +72,7 @@ def test_one_who_has_left_hears_of_none_that_came_later(on_shard):  # noqa: F811
         bury(room)
         assert told(room, since, user=user, has_left=True) == [before.event.event_id]
         expire_anchors(shard, room.room_id, 2**50)
-        assert not list(REDACTION_TARGETS.under(shard))
+        assert not list(targets_from(room, 0))
 
     on_shard(check)
 

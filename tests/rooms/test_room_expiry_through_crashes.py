@@ -8,6 +8,7 @@ from cairn.rooms.store.head import load_head
 from tests.rooms.room_rig import ADA, crash_at_pause, new_room, say, state_ids
 
 SWEPT = (schema.COVERED, schema.REDACTED_BY, schema.REDACTION_TARGETS, schema.WAITING_REDACTIONS)
+SWEPT += schema.CUT_REDACTED_BY, schema.CUT_TARGETS
 
 
 def send(room, kind, content, state_key=None):

@@ -37,7 +37,9 @@ from cairn.storage.vault import BlobMissing
 Tables = tuple[SealedTable, ...]
 _BODIES = schema.AUTH_EVENTS, schema.OTHER_STATE, schema.LAPSED
 _OF_MESSAGES = schema.PLACES, schema.LINKS, schema.HASHES, schema.CUT_REPLIES
-_INDEXES = schema.NODES, schema.SUPERSEDED, schema.CHANGES, schema.LINES, *_OF_MESSAGES
+_OF_REDACTIONS = schema.CUT_REDACTED_BY, schema.CUT_TARGETS
+_OF_STATE = schema.NODES, schema.SUPERSEDED, schema.CHANGES, schema.LINES
+_INDEXES = *_OF_STATE, *_OF_MESSAGES, *_OF_REDACTIONS
 
 
 class Size(Struct, array_like=True):

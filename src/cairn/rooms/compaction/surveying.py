@@ -26,6 +26,7 @@ from cairn.rooms.room import Room
 from cairn.rooms.store import schema
 from cairn.rooms.store.frozen import is_frozen
 from cairn.rooms.store.milestones import MILESTONES
+from cairn.rooms.store.skeletons import SKELETONS
 from cairn.runtime.cache import FixedCache, fixed_cache
 from cairn.runtime.memory import MIB, MemoryClass
 
@@ -41,6 +42,8 @@ _LAYER_OF = {
     **{table.name: "messages" for table in relations.SEALED_WITH_EVENTS},
     schema.ANCHORS.name: "anchors",
     schema.RECORDS.name: "anchors",
+    # Only the horizon frees these, and the size of this layer is what moves it.
+    **{t.name: "anchors" for t in (SKELETONS, schema.CUT_REDACTED_BY, schema.CUT_TARGETS)},
     schema.AUTH_EVENTS.name: "state events",
     schema.OTHER_STATE.name: "state events",
 }

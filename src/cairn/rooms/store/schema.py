@@ -96,6 +96,13 @@ KNOWN_SERVERS = Table(235, "known servers", Retention(Keep.FLOOR, "A row a serve
 REDACTED_BY = Table(46, "redactions", _HORIZON)
 REDACTION_TARGETS = Table(246, "targets of redactions", _HORIZON)
 """By the redaction's position and number. See `sync.missed_redactions`."""
+CUT_REDACTED_BY = SealedTable(
+    2641, "redactions behind cuts", _HORIZON, is_expiring=True, group_bytes=PREFIX_BYTES
+)
+CUT_TARGETS = SealedTable(
+    2642, "targets of redactions behind cuts", _HORIZON, is_expiring=True, group_bytes=PREFIX_BYTES
+)
+"""From level 8 a cut moves the rows of the two tables before into these. See `old_redactions`."""
 CUT_REPLIES = SealedTable(
     1561,
     "compacted replies in lasting threads",

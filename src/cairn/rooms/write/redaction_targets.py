@@ -5,8 +5,10 @@ from typing import NamedTuple
 
 import msgspec
 
-from cairn.rooms.store.schema import REDACTION_TARGETS
+from cairn.cluster.shard.tables import PAGE_ROWS
+from cairn.rooms.store.schema import CUT_TARGETS, REDACTION_TARGETS
 from cairn.rooms.stored_room import StoredRoom
+from cairn.storage.engine import prefix_end
 
 
 class Target(NamedTuple):
@@ -28,7 +30,14 @@ def note_target(room: StoredRoom, target: Target) -> None:
 
 def targets_from(room: StoredRoom, position: int) -> Iterator[Target]:
     """Pauses."""
-    start = room.prefix + position.to_bytes(8)
-    for key, row in REDACTION_TARGETS.under(room.shard, room.prefix, start):
-        yield Target(int.from_bytes(key[-16:-8]), int.from_bytes(key[-8:]), *_decode(row))
-        room.shard.pause()
+    start, end = room.prefix + position.to_bytes(8), prefix_end(room.prefix)
+    while True:
+        # Only the first read can suspend, so a cut moves no row between the two.
+        rows = CUT_TARGETS.scan(room.shard, start, end, PAGE_ROWS)
+        rows = sorted(rows + REDACTION_TARGETS.scan(room.shard, start, end, PAGE_ROWS))[:PAGE_ROWS]
+        for key, row in rows:
+            yield Target(int.from_bytes(key[-16:-8]), int.from_bytes(key[-8:]), *_decode(row))
+            room.shard.pause()
+        if len(rows) < PAGE_ROWS:
+            return
+        start = rows[-1][0] + b"\0"
