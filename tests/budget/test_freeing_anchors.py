@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from cairn.cluster.sealed import settle
+from cairn.cluster.sealed.rewriting import seal
 from cairn.cluster.settings import Settings
 from cairn.rooms.compaction import cutting
 from cairn.rooms.compaction.growth import begin_counting
@@ -14,6 +15,7 @@ from cairn.rooms.compaction.surveying import message_ages, stored_layers
 from cairn.rooms.model import Unknown
 from cairn.rooms.outbox.outbound_log import OutboundLog
 from cairn.rooms.registry import require_room
+from cairn.rooms.store.schema import CUT_TARGETS
 from cairn.services.budget import governor
 from cairn.services.budget.freeing import free_anchors
 from tests.budget.floods import noise
@@ -130,13 +132,13 @@ async def test_the_governor_has_a_frozen_room_shed_its_redactions_once_they_are_
 ):
     def talk(shard):
         begin_counting(room := new_room(shard))
-        for _ in range(300):
+        for _ in range(1200):
             target = say(room).event.event_id
             with room.writing():
                 room.send(ADA, "m.room.redaction", {"redacts": target})
             shard.pause()
         compact_room(shard, room.room_id)
-        settle(shard)
+        seal(CUT_TARGETS.tree(shard))  # Its rows count once they are sealed.
         return room.room_id
 
     async def growth_after(days, frozen):
