@@ -28,10 +28,10 @@ The first reply is what it was, so one who is far behind still gets bans and the
 
 | Option | Why |
 |---|---|
-| Start every lost token's cursor at zero. A trial did | A restore keeps devices' tokens. Each device would read all 2 million members of a large room, about 800 MB by estimate |
+| After a restore, start a huge room's cursor at the backup. Built first | It spared each device all members, and kept a lost future's changes of them. See below |
 | Walk the keys, and not the changes | A gap of 6,000 changes would cost a pass over 2 million members |
 | Send the difference from the shared version | That version is only a lower bound. A key that went from A to B and back is in no difference, and the device may hold B |
-| When a token's lists overflow, walk every later room from zero. The trial did | The same 800 MB, and an unreadable room's redactions and device lists were still missed. Such rooms are now sent whole from their former place, which repeats the newest events of their neighbours in a `limited` timeline |
+| When a token's lists overflow, walk every later room from zero. The trial did | About 500 MB for a room of 2 million members, and an unreadable room's redactions and device lists were still missed. Such rooms are now sent whole from their former place, which repeats the newest events of their neighbours in a `limited` timeline |
 | Add the salt to the tag's 32 bits | Four more bytes for each shard in every token, on the busiest path |
 | Use the salt for a tag that is known to be lost | One in 4,096 would match by chance, and be believed in part. So a rollback that `cairn restore` did not make gives a lazy device all members |
 | Clear a tombstone or encryption that the lost future may have had | Clients take an empty one for a real one |
@@ -44,10 +44,14 @@ The first reply is what it was, so one who is far behind still gets bans and the
 - A client that is not lazy reads every member of a huge room, as it asked to.
 - A token is five characters longer. A shard's answer for one small room took 121, 115 and 145 µs of CPU against 122, 116 and 124 in 0.7.0, and for a first sync 300, 223 and 219 against 210, 206 and 227. Those are alternate runs on a busy machine.
 
-## What stays
+## A lost future costs all members
 
-A lazy device keeps a change of membership that only the lost future had, in an unencrypted room of over 50,000. Only all members would undo it.
-The restored server has only the backup and the token. A lost future can change any k of n members, so a token that names a much smaller set to send again must grow with k, and k grows until the next backup. A mark for tokens that saw any such change would spare no active device, as members of such a room change all the time. Reasoned.
+At first a lazy device kept a change of membership that only the lost future had, in an unencrypted room of over 50,000, and in any room that it had left since. Only all members undo that, so it now gets them.
+At 100,000 members that was 26 MB in 21 replies and 6 s, while sends to another room of that shard took 25 ms at the 99th percentile (`tests/endpoints/large_restore.py`, one run). A token that the backup has gets none.
+A token that is too old to check pays the same with no restore, for every room that its user is in or has left. If that hurts, keep tags for longer: two bytes a write.
+
+Nothing cheaper is right. The restored server has only the backup and the token. A lost future can change any k of n members, so a token that names a much smaller set to send again must grow with k, and k grows until the next backup. A mark for tokens that saw any such change would spare no active device, as members of such a room change all the time. Reasoned.
+
 A key that only the lost future had cannot be named: see [that bug](bugs/a-client-kept-lost-state.md).
 
 ## Tests

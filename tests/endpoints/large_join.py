@@ -34,14 +34,14 @@ def private_bytes(process):
     return memory.rss - memory.shared
 
 
-async def huge_room(resident, peers, members):
-    host = await Member(Target.of(resident)).register("host")
+async def huge_room(host, peers, members):
+    """Gives the room and its first remote member."""
     remotes = [await peers.add_server() for _ in range(SERVERS)]
     line = await rig.open_line(host)
     users = (remotes[number % SERVERS].user(f"u{number}") for number in range(members))
     joins = (line.member(user, "join", displayname=user[1:9]) for user in users)
     await rig.feed([peers.link(remotes[0])], joins)
-    return line.room_id
+    return line.room_id, remotes[0].user("u0")
 
 
 async def join(joiner, room_id, via):
@@ -52,31 +52,40 @@ async def join(joiner, room_id, via):
     return (await ada.ask("GET", f"/_matrix/client/v1/room_summary/{room_id}")).ok()
 
 
-async def run(resident, joiner, members):
-    with Federation(resident.authority.issue(), Target.of(resident)) as peers:
-        room_id = await huge_room(resident, peers, members)
-        bob = await Member(Target.of(joiner)).register("bob")
-        other, waits_ms = await bob.create_room(), []
-        named = joiner.programs.cpu_by_process()
-        workers = {name: psutil.Process(pid) for name, pid in named if name.endswith("_worker")}
-        sizes = {name: [private_bytes(worker)] for name, worker in workers.items()}
-        started = time.monotonic()
-        joining = asyncio.create_task(join(joiner, room_id, resident.server_name))
-        while not joining.done():
-            sent = time.monotonic()
-            await bob.say(other, "Still here")
-            waits_ms.append(1000 * (time.monotonic() - sent))
-            for name, worker in workers.items():
-                sizes[name].append(private_bytes(worker))
-            await asyncio.sleep(0.05)
-    assert joining.result()["num_joined_members"] == members + 2
+async def spares_others(server, bob, work):
+    """Sends to another room while the work goes on. Prints what those and the workers suffer."""
+    other, waits_ms = await bob.create_room(), []
+    named = server.programs.cpu_by_process()
+    workers = {name: psutil.Process(pid) for name, pid in named if name.endswith("_worker")}
+    sizes = {name: [private_bytes(worker)] for name, worker in workers.items()}
+    working = asyncio.create_task(work())
+    while not working.done():
+        sent = time.monotonic()
+        await bob.say(other, "Still here")
+        waits_ms.append(1000 * (time.monotonic() - sent))
+        for name, worker in workers.items():
+            sizes[name].append(private_bytes(worker))
+        await asyncio.sleep(0.05)
+    await working
     p99_ms = statistics.quantiles(waits_ms, n=100, method="inclusive")[-1]
     growth = {name: max(each) - each[0] for name, each in sizes.items()}
-    print(f"Joined {members:,} members in {time.monotonic() - started:.0f} s")
     print(f"{len(waits_ms)} sends elsewhere: p50 {statistics.median(waits_ms):.0f} ms", end=", ")
     print(f"p99 {p99_ms:.0f} ms, longest {max(waits_ms):.0f} ms")
     print(*(f"{name} grew by {size / 1e6:.0f} MB" for name, size in growth.items()), sep="\n")
     return p99_ms < MAX_P99_MS and max(growth.values()) < MAX_MEMORY_BYTES
+
+
+async def run(resident, joiner, members):
+    async def work():
+        started = time.monotonic()
+        summary = await join(joiner, room_id, resident.server_name)
+        assert summary["num_joined_members"] == members + 2
+        print(f"Joined {members:,} members in {time.monotonic() - started:.0f} s")
+
+    with Federation(resident.authority.issue(), Target.of(resident)) as peers:
+        host = await Member(Target.of(resident)).register("host")
+        room_id, _ = await huge_room(host, peers, members)
+        return await spares_others(joiner, await Member(Target.of(joiner)).register("bob"), work)
 
 
 def main(members=200_000):
