@@ -9,6 +9,6 @@ Each was found by reading the manual's limits, and then reproduced.
 | In `/context`, state past 8 MiB or 10,000 keys, and members past 10,000 | From level 8 such a state is streamed, as `/state` is | A client that is not lazy reads every member |
 | Beside a lazy page of `/messages`, member events past 8 MiB | They count towards the page's 8 MiB, so the page ends sooner | None |
 
-**Presence was left as a limit.** It goes only through encrypted rooms and rooms of up to 16. In a room of n members each change would be n notices, and a public room has millions.
+Presence has [its own entry](../presence-in-large-rooms.md).
 
 **Tests.** `tests/client/test_no_bound_hides_part_of_an_answer.py` and `tests/rooms/test_members_beside_a_page.py`.

@@ -25,3 +25,5 @@ A lease on each room's copy lost. Renewing it costs a hint for every member and 
 **Test.** `tests/client/test_presence.py`. Its failover cases were seen to fail with the row and the fetch taken out, and the others without the fix.
 
 Forgetting remote users [left them offline after a rejoin](presence-after-join.md).
+
+**Since 0.8.0** a withdrawal is [no longer told as `offline`](../presence-in-large-rooms.md).

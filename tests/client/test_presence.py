@@ -1,9 +1,9 @@
-"""Presence follows every device, and nobody is left shown as online."""
+"""Presence follows every device, and nothing untrue is told of it."""
 
 import pytest
 
 from cairn.rooms.ephemeral import presence
-from cairn.rooms.ephemeral.presence import presence_in, read_presence, set_presence
+from cairn.rooms.ephemeral.presence import known_presence, presence_in, read_presence, set_presence
 from cairn.rooms.registry import require_room
 from cairn.rooms.views.updates import Presence
 from cairn.runtime.clock import monotonic_s
@@ -20,8 +20,8 @@ async def put(member, state, **more):
     await member.call("PUT", "presence", member.user_id, "status", body={"presence": state, **more})
 
 
-async def state_of(member):
-    return (await member.call("GET", "presence", member.user_id, "status"))["presence"]
+async def state_of(member, asker=None):
+    return (await (asker or member).call("GET", "presence", member.user_id, "status"))["presence"]
 
 
 def senders(reply):
@@ -50,27 +50,44 @@ async def test_the_most_present_device_counts(cairn, bob):
     laptop.close()
 
 
+async def outgrow(room, cairn, enrol):
+    for _ in range(15):
+        await (await enrol(cairn, "more")).join(room)
+
+
 @pytest.mark.parametrize("leaver", ["subject", "reader"])
 async def test_it_ends_with_the_last_shared_room(ada, bob, eve, leaver):
+    async def is_refused():
+        return (await bob.request("GET", f"/presence/{ada.user_id}/status")).status == 403
+
     await put(ada, "online", status_msg="at the clinic")
     first, last = await shared_room(eve, ada, bob), await shared_room(eve, ada, bob)
+    own = await bob.create_room()
     await bob.until(shows(ada, presence="online"))
-    await (ada if leaver == "subject" else bob).act(first, "leave")
-    assert not shows(ada, presence="offline")(await bob.now())
-    await (ada if leaver == "subject" else bob).act(last, "leave")
-    await bob.until(shows(ada, presence="offline"))
+    for room in first, last:
+        assert await state_of(ada, bob) == "online"
+        await (ada if leaver == "subject" else bob).act(room, "leave")
+        assert not shows(ada, presence="offline")(await bob.now())
+    await eventually(is_refused)
+    await put(ada, "online", status_msg="at home")
+    for number in range(3):
+        await bob.say(own, str(number))
+        assert not shows(ada, presence="offline")(reply := await bob.now())
+        assert "at home" not in str(reply)
     bob.since = None
     assert ada.user_id not in senders(await bob.now())
 
 
-async def test_it_ends_when_the_room_grows_too_large(cairn, enrol, ada, bob):
+async def test_in_a_large_room_it_is_asked_for_and_true(cairn, enrol, ada, bob):
     room = await ada.create_room(preset="public_chat")
     await bob.join(room)
     await put(ada, "online", status_msg="at the clinic")
-    await bob.until(shows(ada, presence="online"))
-    for _ in range(15):
-        await (await enrol(cairn, "more")).join(room)
-    await bob.until(shows(ada, presence="offline"))
+    await bob.until(shows(ada, presence="online", currently_active=True))
+    await outgrow(room, cairn, enrol)
+    await bob.until(shows(ada, presence="online", currently_active=False))
+    for state in "online", "unavailable", "offline":
+        await put(ada, state)
+        assert await state_of(ada, bob) == state
     bob.since = None
     assert ada.user_id not in senders(await bob.now())
 
@@ -141,11 +158,11 @@ async def test_a_remote_users_status_outlasts_a_failover_but_not_our_leave(tmp_p
         with room.writing():
             room.send(ADA, "m.room.member", {"membership": "leave"}, ADA)
 
-    async def is_shown_as(state, status):
-        known = await local.call(read_presence, bob)
+    async def is_shown_as(*expected):
+        known = await local.call(known_presence, 0, [bob])
         copies = await local.on_shard(0, lambda shard: presence_in(shard, room_id, 1))
-        shown = [known, *(each for each in copies if each.user_id == bob)]
-        return [(each.state, each.status) for each in shown] == [(state, status)] * 2
+        shown = [*known, *(each for each in copies if each.user_id == bob)]
+        return tuple((each.state, each.status) for each in shown) == expected
 
     async with LocalCluster(tmp_path, shards=1) as local:
         room_id = await local.on_shard(0, share)
@@ -154,6 +171,6 @@ async def test_a_remote_users_status_outlasts_a_failover_but_not_our_leave(tmp_p
             0, lambda shard: presence.REMOTE_PRESENCE.apply(shard, [(each, 0) for each in said])
         )
         await local.reopen(0)
-        await eventually(lambda: is_shown_as("online", "On call"), 10)
+        await eventually(lambda: is_shown_as(*[("online", "On call")] * 2), 10)
         await local.on_shard(0, leave)
-        await eventually(lambda: is_shown_as("offline", None), 10)
+        await eventually(lambda: is_shown_as((presence.WITHDRAWN, None)), 10)

@@ -277,7 +277,7 @@ async def test_presence_reaches_only_those_who_share_a_room(ada, bob, eve, room)
     await bob.until(shows(ada, presence="online"))
     seen = await bob.call("GET", "presence", ada.user_id, "status")
     assert seen["status_msg"] == "firing the kiln"
-    assert await eve.call("GET", "presence", ada.user_id, "status") == {"presence": "offline"}
+    assert (await eve.request("GET", f"/presence/{ada.user_id}/status")).status == 403
     assert "presence" not in await eve.now()
     await eve.join(room)
     await eve.until(shows(ada, presence="online"))

@@ -19,7 +19,7 @@ from tests.known_bugs.steps import redact
 from tests.moderation.moderating import newcomer
 from tests.real_clients.conftest import sign_in  # noqa: F401
 from tests.real_clients.people import register
-from tests.rigs.basics import q
+from tests.rigs.basics import q, until
 from tests.rigs.members import Member, section
 
 FILTERED = quote('{"room": {"timeline": {"not_types": ["unwanted"], "limit": 1}}}')
@@ -136,3 +136,20 @@ def test_synapse_leaves_a_client_all_state_that_a_restore_lost(start_synapse):
     said = [member.say(room) for _ in range(4)]
     news = str(section(member.sync(), "join", room))
     assert said[-1] in news and "org.example.widget" not in news
+
+
+@both
+def test_presence_is_refused_and_no_longer_synced_once_no_room_is_shared(server):
+    def told():
+        events = reader.sync().get("presence", {}).get("events", ())
+        return [each["content"]["presence"] for each in events if each["sender"] == host.id]
+
+    host, reader = newcomer(server), newcomer(server)
+    reader.join(room := host.room())
+    host.ok("PUT", path := f"/presence/{q(host.id)}/status", {"presence": "online"})
+    assert until(lambda: "online" in told(), 30)
+    reader.do(room, "leave")
+    assert until(lambda: reader.ask("GET", path)[0] == 403, 30)
+    assert "offline" not in told()
+    host.ok("PUT", path, {"presence": "offline"})
+    assert told() == []

@@ -13,7 +13,7 @@ def test_presence_is_shown_after_a_rejoin(world):
 
     def is_shown():
         fay.sync()
-        return ada.ok("GET", path).get("status_msg") == "hi"
+        return ada.answered("GET", path)[1].get("status_msg") == "hi"
 
     fay.ok("PUT", path, {"presence": "online", "status_msg": "hi"})
     need(until(is_shown, 30), "her presence")

@@ -2,6 +2,7 @@
 
 import pytest
 
+from cairn.rooms.ephemeral.companions import SMALL_ROOM_MEMBERS
 from cairn.rooms.ephemeral.presence import REMOTE_PRESENCE, read_presence
 from cairn.rooms.views.updates import Presence
 from tests.federation.scenes import Scene
@@ -44,3 +45,23 @@ async def test_presence_that_comes_ahead_of_the_join_is_shown_after_it(tmp_path)
         assert not await is_online()
         await local.on_shard(0, share)
         await eventually(is_online)
+
+
+async def test_a_remote_user_who_is_not_followed_is_not_called_offline(cairn, new_user, peers):
+    async def answer():
+        return await alice.request("GET", f"/presence/{carol}/status")
+
+    async def is_answered(status):
+        return (await answer()).status == status
+
+    scene = await Scene.set(alice := await new_user(cairn), peers)
+    link = peers.link(third := await peers.add_server())
+    await link.join(scene.room.id, carol := third.user("carol"))
+    assert await is_answered(404)
+    said = {"push": [{"user_id": carol, "presence": "online", "last_active_ago": 0}]}
+    await link.send([], [{"edu_type": "m.presence", "content": said}])
+    await eventually(lambda: is_answered(200))
+    assert (await answer()).ok()["presence"] == "online"
+    for number in range(SMALL_ROOM_MEMBERS):
+        await link.join(scene.room.id, third.user(f"more{number}"))
+    await eventually(lambda: is_answered(404))

@@ -1,18 +1,18 @@
 """Reading and setting presence."""
 
-import asyncio
 from typing import Annotated, Literal
 
 import msgspec
 
+from cairn.accounts.memberships import rooms_of
 from cairn.api.client.auth import (
     Requester,
     for_members,
     for_owner,
 )
 from cairn.api.http import Reply, Request, route
-from cairn.protocol.errors import invalid_param
-from cairn.rooms.ephemeral.companions import shared_rooms
+from cairn.protocol.errors import forbidden, invalid_param, not_found
+from cairn.protocol.identifiers import server_of
 from cairn.rooms.ephemeral.presence import (
     MAX_STATUS_CHARS,
     OFFLINE,
@@ -24,6 +24,7 @@ from cairn.rooms.ephemeral.presence import (
     set_presence,
 )
 from cairn.services.accounts.limits import Rate
+from cairn.services.sync.presence import presence_through
 
 STATUS = "/_matrix/client/v3/presence/{user_id}/status"
 CHANGES = Rate(0.2, 10)
@@ -43,13 +44,16 @@ def checked_presence(asked: str | None) -> str:
 
 @route("GET", STATUS, for_members())
 async def get_status(request: Request, who: Requester, user_id: str) -> Reply:
-    call = request.front.cluster.call
-    presence, theirs, ours = await asyncio.gather(
-        call(read_presence, user_id), call(shared_rooms, user_id), call(shared_rooms, who.user_id)
-    )
-    if user_id != who.user_id and set(theirs).isdisjoint(ours):
+    front, call = request.front, request.front.cluster.call
+    if user_id == who.user_id:
+        return presence_content(await call(read_presence, user_id))
+    if not front.settings.of(PresenceSettings).enabled:
         return {"presence": OFFLINE}
-    return presence_content(presence)
+    if presence := await presence_through(front, await call(rooms_of, who.user_id), user_id):
+        return presence_content(presence)
+    if server_of(user_id) == front.server_name:
+        raise forbidden("You share no room with that user")
+    raise not_found("That user's presence is not known here, or is not shared with you")
 
 
 @route("PUT", STATUS, for_owner(CHANGES, reaches_others=True))

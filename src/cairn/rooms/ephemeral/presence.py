@@ -301,7 +301,7 @@ def _withdraw(shard: Shard, user_id: str, room_id: str) -> None:
     """From here, so that it follows every update that is still on its way to the room."""
     if known := _known(shard, user_id):
         _ROOM_PRESENCE.post(shard, [(room_id, (room_id, _withdrawal(user_id)))])
-        _end_if_unheard(shard, known)
+        _forget_if_unheard(shard, known)
 
 
 def _note_residence(shard: Shard, changes: list[tuple[str, str, bool]]) -> None:
@@ -309,16 +309,19 @@ def _note_residence(shard: Shard, changes: list[tuple[str, str, bool]]) -> None:
         if known := _known(shard, user_id):
             rooms = known.deserted - {room_id} if is_resident else known.deserted | {room_id}
             known.deserted = rooms.intersection(shared_rooms(shard, user_id))
-            _end_if_unheard(shard, known)
+            _forget_if_unheard(shard, known)
         shard.pause()
 
 
-def _end_if_unheard(shard: Shard, known: _Known) -> None:
-    """A server that shares no room with us will not say when its user goes."""
-    user_id = known.presence.user_id
-    is_remote = server_of(user_id) != shard.server_name
-    if is_remote and known.deserted.issuperset(shared_rooms(shard, user_id)):
-        _hear(shard, _REMOTE_DEVICE, replace(known.presence, state=OFFLINE, status=None))
+def _forget_if_unheard(shard: Shard, known: _Known) -> None:
+    """We will not hear when this remote user goes, which does not mean that they have gone."""
+    user_id, memory = known.presence.user_id, shard.local(_Memory)
+    rooms = shared_rooms(shard, user_id)
+    if server_of(user_id) != shard.server_name and known.deserted.issuperset(rooms):
+        memory.users.pop(user_id)
+        memory.wordy.discard(user_id)
+        PRESENT.delete(shard, user_id)
+        _ROOM_PRESENCE.post(shard, [(each, (each, _withdrawal(user_id))) for each in rooms])
 
 
 def _withdrawal(user_id: str) -> Presence:
