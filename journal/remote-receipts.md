@@ -59,7 +59,7 @@ A row in the same table marks how far the trimming has got, so each receipt is l
 A sync brings a room's newest 5,000, and its token has a cursor for the rest, beside the one for state.
 
 A first sync at first kept its bound of 200, on the guess that the rest were for events that the device does not have. That was wrong: 250 members can read one message, and a device pages back.
-It now gets them all, as from Synapse, at about 100 bytes each. Sending only those on the reply's events lost, as it needs the same scan, and a page of `/messages` cannot bring the others.
+It now gets them all, as from Synapse. 12,000 on one message were 0.5 MB in three replies, with a restart between them. Sending only those on the reply's events lost, as it needs the same scan, and a page of `/messages` cannot bring the others.
 The page was 20,000 while only devices that were far behind got one.
 
 ## With no space to wait
