@@ -4,7 +4,9 @@ from contextlib import nullcontext
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
+from cairn.cluster.budget.terms import Entitlement
 from cairn.cluster.deployment.home import Charter
 from cairn.cluster.directory import View
 from cairn.cluster.roster import Roster
@@ -25,7 +27,9 @@ def meter_of(budget_bytes):
     charter = Charter(shard_count=6, budget_bytes=budget_bytes, roster=roster, **names, **kind)
     access = SimpleNamespace(charter=charter, vault=SimpleNamespace(parity_cost=lambda: 1.5))
     view = View(is_divided=True, granted_shares=own_shares(Settings({})))
-    return Meter(SimpleNamespace(view=view), access, Settings({}))
+    meter = Meter(cluster := SimpleNamespace(view=view), access, Settings({}))
+    cluster.view = replace(view, entitlement=Entitlement(meter.terms()).row()[1])
+    return meter
 
 
 @pytest.mark.parametrize("sealed_mb", [44, 60, 500])

@@ -43,11 +43,21 @@ async def test_a_file_systems_own_folder_hides_nothing(tmp_path, closed):
     assert not meter.failure
 
 
+async def test_a_file_among_the_engines_is_not_theirs(tmp_path):
+    fill(tmp_path / "engines/0")
+    before = await DiskMeter(tmp_path).parts()
+    fill(tmp_path / "engines/0.copy")
+    (tmp_path / "engines/7").write_bytes(os.urandom(1 << 20))
+    after = await DiskMeter(tmp_path).parts()
+    assert after["engines"] == before["engines"]
+    assert after["other"] >= before["other"] + (2 << 20)
+
+
 async def test_what_cannot_be_read_is_named_and_counts_as_before(tmp_path, closed):
-    fill(tmp_path / "engines/first")
+    fill(tmp_path / "engines/0")
     meter = DiskMeter(tmp_path)
     before = await meter.parts()
-    closed.add("first")
+    closed.add("0")
     fill(tmp_path / "log")
 
     async def has_grown():
@@ -55,7 +65,7 @@ async def test_what_cannot_be_read_is_named_and_counts_as_before(tmp_path, close
 
     await eventually(has_grown, 10)
     assert (await meter.parts())["engines"] == before["engines"]
-    assert "engines/first" in meter.failure
+    assert "engines/0" in meter.failure
 
 
 async def test_what_a_lost_node_sets_aside_counts_once_until_it_is_deleted(home):  # noqa: F811

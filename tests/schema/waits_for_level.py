@@ -4,6 +4,7 @@ _LEVEL_8 = {
     # Each line is an entry's name in schema/current.txt, and the reason.
     "call importing.take_inventory": "Push rules are not asked for before level 8.",
     "call move.exchange_keys": "No list is endorsed before level 8, and 0.7.0 skips that field.",
+    "value log entitlement": "0.7.0 ignores charged, and then cuts less, as it used to.",
     "call move.introduce": "The same list.",
     "call cluster.current_view": "0.7.0 skips the last field of a heartbeat.",
     "value log move partner": "The same list.",

@@ -94,4 +94,13 @@ def measure_parts(
         with NotingFailures(failures[part]):
             counter = counters.get(child.name) if counters else None
             parts[part] += counter() if counter else allocated_bytes(child, failures[part])
-    return parts
+    strays = min(_beside_engines(directory / "engines", failures["engines"]), parts["engines"])
+    return parts | {"engines": parts["engines"] - strays, "other": parts["other"] + strays}
+
+
+def _beside_engines(folder: Path, failures: list[OSError]) -> int:
+    """History may have to pay for what the engines take, and must not for a file among them."""
+    with NotingFailures(failures):
+        strays = [each for each in folder.iterdir() if not (each.name.isdigit() and each.is_dir())]
+        return sum(allocated_bytes(each, failures) for each in strays)
+    return 0

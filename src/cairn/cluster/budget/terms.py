@@ -42,6 +42,8 @@ class Entitlement(Struct, frozen=True):
     """In bytes on disk, if that is more than these terms give."""
     is_guessed: bool = False
     """From before format 7, when rooms were weighed by guess. Measured, they may excuse less."""
+    charged: int = 0
+    """What it gives up under these terms, for a lasting surplus. See `services.budget.surplus`."""
 
     def row(self) -> Row:
         return ROOM_KEY, encode(self)

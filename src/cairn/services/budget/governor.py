@@ -4,9 +4,11 @@ import asyncio
 import logging
 import math
 
+from msgspec.structs import replace
+
 from cairn.accounts.pool import note_unused_room
 from cairn.cluster import directory
-from cairn.cluster.budget.terms import Guards, read_terms
+from cairn.cluster.budget.terms import Entitlement, Guards, read_terms
 from cairn.cluster.front import Front, standing
 from cairn.cluster.levels import parse_level
 from cairn.cluster.shard.budget_classes import ROW_COST
@@ -27,6 +29,7 @@ from cairn.services.budget.meter import MIN_SETTLING_S, Meter, floor_of
 from cairn.services.budget.owned import shed_garbage
 from cairn.services.budget.policy import ANCHOR_SHARE, Gauge
 from cairn.services.budget.report import budget_report
+from cairn.services.budget.surplus import SurplusWatch, charge_for
 from cairn.storage.log import Change, read_key
 
 logger = logging.getLogger(__name__)
@@ -99,7 +102,8 @@ class Governor:
         self._cutting = asyncio.Lock()
         self._surveyed_at = self._weighed_at = 0.0
         self._surveyed = self._weighed = Gauge(0, 0)
-        self._spared = 0
+        self._spared = self._excused = 0
+        self._surplus_watch = SurplusWatch()
         front.tasks.repeat(self._govern, TICK_S)
         front.tasks.repeat(self._shed, TICK_S)
         front.tasks.repeat(self._review, REVIEW_INTERVAL_S)
@@ -135,7 +139,7 @@ class Governor:
         if not await self._confirm():
             return
         self._weighed_at, self._weighed = clock.monotonic_s(), weighed
-        self._spared = sharing.spared
+        self._spared, self._excused = sharing.spared, sharing.excused()
         await freeze_only(front, rooms, sharing.frozen())
         if self._weighed.excess(sharing.excused()):
             if not await cut_history(front, sharing.cut()):
@@ -150,13 +154,26 @@ class Governor:
         if not view.declarations:  # No `Declarer` has run yet.
             return False
         # A shard that has just opened may count too little.
-        wanted = meter.entitlement() if view.is_settled() else meter.recorded()
+        wanted = await self._entitlement() if view.is_settled() else meter.recorded()
         if meter.record() and wanted == meter.recorded():
             return True
         if not (guards := await self._confirm()):
             return False
         log = self._front.service(Site).access.log
         return (await log.commit([Change(guards, [wanted.row()])]))[0]
+
+    async def _entitlement(self) -> Entitlement:
+        """With the charge for a surplus. It rises only if that has lasted, and falls with it."""
+        meter = self._meter
+        entitled, gauge = meter.entitlement(), meter.gauge()
+        is_outage = any(map(meter.charter().roster.find, meter.silent_nodes()))
+        overflow = 0 if is_outage else gauge.overflow()
+        overflow = self._surplus_watch.lasting_overflow(overflow, clock.monotonic_s())
+        # No message goes unless that ends the overflow.
+        if overflow and overflow <= (await meter.layers())["messages"]:
+            return replace(entitled, charged=charge_for(gauge, overflow, self._excused))
+        has_fallen = entitled.charged - gauge.charged > NOTICEABLE_SHARE * gauge.space
+        return replace(entitled, charged=gauge.charged) if has_fallen else entitled
 
     async def _confirm(self) -> Guards | None:
         """None unless the meter goes by what the log has. View and roster each come late."""

@@ -160,11 +160,12 @@ class Meter:
     def entitlement(self) -> Entitlement:
         """The one on record, carried over to the present terms."""
         recorded = self.recorded()
-        carried = self._carried_over(replace(recorded, is_guessed=False))
+        carried = self._carried_over(replace(recorded, is_guessed=False, charged=0))
         if recorded.is_guessed:
             excused = room_for_excused(self._gauge_keeping(carried.kept_room))
             return replace(carried, kept_room=max(carried.kept_room, excused))
-        return carried
+        is_same = recorded.terms == carried.terms
+        return replace(carried, charged=recorded.charged) if is_same else carried
 
     def _carried_over(self, recorded: Entitlement) -> Entitlement:
         terms = self.terms()
@@ -226,7 +227,8 @@ class Meter:
         self._disks = {}
 
     def gauge(self) -> Gauge:
-        return self._gauge_keeping(self.entitlement().kept_room)
+        gauge = self._gauge_keeping((entitled := self.entitlement()).kept_room)
+        return dataclasses.replace(gauge, charged=min(entitled.charged, gauge.surplus))
 
     def _gauge_keeping(self, kept_room: int) -> Gauge:
         gauge = self.divided_gauge()
@@ -259,6 +261,8 @@ class Meter:
             swollen_snapshot=int(max([0, *(s.snapshot_bytes for s in self.surveys)]) * parity),
             lent_to_members=self.pool().lent() * ROW_COST,
             set_aside=self.parts()[SET_ASIDE],
+            foreign=self.parts()["other"],
+            surplus=self._engines_surplus(engine) + self._leaving_logs(),
         )
 
     def has_room_to_divide(self) -> bool:
@@ -330,6 +334,16 @@ class Meter:
         present = sum(log_reserve(charter, size) for size in sizes)
         overhead = lasting + len(charter.roster.nodes) * allowances(charter).process_logs
         return max(0, charter.budget_bytes - overhead), present - lasting
+
+    def _engines_surplus(self, lasting_rows: int) -> int:
+        reserved = [size for name, size in self.reserved().items() if not CLASSES[name].is_in_vault]
+        in_one = lasting_rows + self._usual_hot_bytes() + sum(reserved) // ROW_COST
+        return max(0, self.parts()["engines"] - in_one * self._engine_copies())
+
+    def _leaving_logs(self) -> int:
+        """History's room is already that of the nodes that stay."""
+        leaving = len(self._access.charter.roster.storage()) - self._nodes()
+        return 0 if self._supposed else leaving * log_reserve(self.charter(), 0)
 
     def _log_sizes(self) -> list[int]:
         nodes = self._access.charter.roster.storage()

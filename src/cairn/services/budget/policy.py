@@ -74,6 +74,12 @@ class Gauge:
     """The part of `normal` that members' own rows take beyond their shares."""
     set_aside: int = 0
     """The part of `data` that returning nodes have kept for the operator."""
+    foreign: int = 0
+    """The part of `data` in files that are neither an engine's, the vault's nor a log's."""
+    surplus: int = 0
+    """What the engines take beyond their reckoning, and the logs of nodes that are leaving."""
+    charged: int = 0
+    """The part of that which history pays for."""
     ids: int = 0
     """Of compacted messages."""
 
@@ -85,12 +91,22 @@ class Gauge:
         """For lasting data. Uploads get no other class's share, or its use would cause a cut."""
         classes = max(self.shares + self.overdraft, self.reserved - self.cached)
         taken = classes + self.working + self.outage + self._overhang(self.largest_snapshot)
-        return max(self.kept_room, int(ALL_FULL * self.space) - taken)
+        return max(self.kept_room, int(ALL_FULL * self.space) - taken) - self.charged
+
+    def overflow(self) -> int:
+        """How far `surplus` takes the disks past the use at which history is cut.
+
+        Readings and reckoning must agree on it, so no other file or garbage can enlarge it.
+        """
+        measured = self.data - self.set_aside - self.foreign
+        reckoned = self.normal + self.working + self.surplus
+        use = min(measured, reckoned) - self.cached + self._overhang(self.largest_snapshot)
+        return max(0, min(self.surplus, use - int(ALL_FULL * self.space)))
 
     def unreckoned(self) -> int:
         """What the disks hold now beyond what the shards own, and what is set aside.
 
-        It must never shrink `room`. See `journal/a-lasting-surplus.md`.
+        Only its `surplus` may ever shrink `room`. See `journal/a-lasting-surplus.md`.
         """
         return max(0, self.data - self.set_aside - self.normal - self.working)
 

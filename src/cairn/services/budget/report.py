@@ -2,7 +2,7 @@
 
 from math import inf
 
-from humanfriendly import format_size
+from humanfriendly import format_size, format_timespan
 from msgspec import Struct
 from msgspec.structs import replace
 
@@ -22,7 +22,8 @@ from cairn.services.budget.freeing import read_nearly_frozen
 from cairn.services.budget.holdings import ClassReport, class_reports
 from cairn.services.budget.loss import least_budget
 from cairn.services.budget.meter import Meter, floor_of
-from cairn.services.budget.policy import ALL_FULL, CLOSES_ABOVE
+from cairn.services.budget.policy import ALL_FULL, CLOSES_ABOVE, Gauge
+from cairn.services.budget.surplus import PATIENCE_S
 
 WARNING_DAYS = 90
 NAMED_ROOMS = 5
@@ -142,6 +143,10 @@ async def budget_report(front: Front) -> BudgetReport:
     report.warnings += _waiting_shares(meter)
     if gauge.kept_room and meter.at_rest(meter.terms()).excess():
         report.warnings.append(_withheld_cut(meter))
+    if gauge.charged:
+        report.warnings.append(
+            f"History has {format_size(gauge.charged)} less room than usual. {_surplus(gauge)}"
+        )
     if left < 0:
         kept = format_size(floor)
         report.warnings.append(f"What must be kept, {kept}, leaves no room for messages.")
@@ -190,17 +195,29 @@ def _withheld_cut(meter: Meter) -> str:
     )
 
 
+def _surplus(gauge: Gauge) -> str:
+    return (
+        f"The engines, or the log of a node that is leaving, take {format_size(gauge.surplus)} "
+        "more than is counted. Finish any removal, or raise the budget with cairn budget set."
+    )
+
+
 def _advice(meter: Meter) -> str:
     advice, gauge = [], meter.gauge()
     if size := gauge.set_aside:
         advice.append(f"Move or delete the {format_size(size)} in set-aside/: no cut frees that.")
     if names := ", ".join(meter.silent_nodes()):
         advice.append(f"Data takes more space while nodes are down: start or replace {names}.")
+    elif gauge.overflow():
+        advice.append(
+            f"{_surplus(gauge)} If this lasts for {format_timespan(PATIENCE_S)}, the oldest "
+            "messages are dropped to make room, provided that they are enough."
+        )
     elif gauge.unreckoned() > NOTABLE_SURPLUS * gauge.space:
         advice.append(
             f"The disks hold {format_size(gauge.unreckoned())} more than the live data accounts "
-            "for, and no history is cut for that. If it lasts, finish any removal of a node, move "
-            "other files out of the nodes' folders, or raise the budget with cairn budget set."
+            "for, and no history is cut for that. If it lasts, move other files out of the nodes' "
+            "folders, or raise the budget with cairn budget set."
         )
     if not advice or (gauge.excess() and not names):
         advice.append(_ADVICE)
