@@ -94,9 +94,15 @@ async def test_a_repeat_is_saved_once_there_is_space(scene, origin, share):
 async def test_a_repeat_of_what_is_saved_needs_no_space(scene, origin, share):
     branch = await branch_in(scene, None)
     _, child = branch.say(CAROL), branch.say(CAROL)
-    await scene.push(origin, child)
+
+    async def send():
+        await scene.push(origin, child)
+        keyless = scene.room_id, origin, "$keyless", child.json
+        assert await scene.run(lambda shard: hold_unverified(shard, *keyless)) == ""
+
+    await send()
     await fill(scene, share)
-    await scene.push(origin, child)
+    await send()
 
 
 async def test_a_new_owner_has_forgotten_it_and_takes_it_again(scene):

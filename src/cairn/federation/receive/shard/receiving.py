@@ -8,6 +8,7 @@ from itertools import islice
 
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import key_of
 from cairn.federation.fetch.shard.releasing import (
     absent_parents,
     first_needs,
@@ -30,6 +31,7 @@ from cairn.rooms.inbox import arrivals
 from cairn.rooms.inbox.escorts import SET_ASIDE, Escort, Escorted, size_of
 from cairn.rooms.inbox.inbox import Inbox, no_space
 from cairn.rooms.inbox.ordering import follow_links
+from cairn.rooms.inbox.rows import UNVERIFIED
 from cairn.rooms.inbox.unsaved import Unsaved
 from cairn.rooms.intake import freezing
 from cairn.rooms.membership.intents import join_under_way
@@ -186,8 +188,9 @@ def hold_unverified(shard: Shard, room_id: str, origin: str, event_id: str, json
         if refusal := inbox.refusal(room_id, origin, len(json)):
             return refusal
     except MatrixError:
-        peers.ask_about(shard, room_id, origin)
-        raise
+        if UNVERIFIED.get(shard, key_of(room_id, origin, event_id)) is None:
+            peers.ask_about(shard, room_id, origin)
+            raise
     inbox.add_unverified(room_id, origin, event_id, json)
     return ""
 
