@@ -15,6 +15,14 @@ The charge is recorded with history's entitlement, so a new governor goes on fro
 
 Writes stop at 93%, so where history has grown into a surplus, a charge takes at most 3% of the space. An unfinished removal thus mostly ends history's growth early.
 
+It was tried on running servers of 60 MB with 30 MB of messages, once each, with the hour shortened to 20 s:
+
+| File added | Result |
+|---|---|
+| 24 MB inside an engine's folder, standing for its growth. Both engines | Messages fell to 24 MB and sends went on, also after a crash. Uploads stayed refused. The room came back with the file's removal |
+| 55 MB there | Nothing was cut, as that would not have been enough |
+| 24 MB beside the engines' folders | Nothing was cut |
+
 **A first rule, built and taken out** (b1d02873). The least surplus of the last 24 watched hours was charged to history, as far as sends would otherwise stop. The guess was that whatever lasts a day is the price of history. It is not:
 
 | Trial | Result |

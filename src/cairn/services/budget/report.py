@@ -213,12 +213,14 @@ def _advice(meter: Meter) -> str:
             f"{_surplus(gauge)} If this lasts for {format_timespan(PATIENCE_S)}, the oldest "
             "messages are dropped to make room, provided that they are enough."
         )
-    elif gauge.unreckoned() > NOTABLE_SURPLUS * gauge.space:
+    elif (other_bytes := gauge.unreckoned() - gauge.surplus) > NOTABLE_SURPLUS * gauge.space:
         advice.append(
-            f"The disks hold {format_size(gauge.unreckoned())} more than the live data accounts "
+            f"The disks hold {format_size(other_bytes)} more than the live data accounts "
             "for, and no history is cut for that. If it lasts, move other files out of the nodes' "
             "folders, or raise the budget with cairn budget set."
         )
+    elif gauge.surplus > NOTABLE_SURPLUS * gauge.space:
+        advice.append(_surplus(gauge))
     if not advice or (gauge.excess() and not names):
         advice.append(_ADVICE)
     return " ".join(advice)
