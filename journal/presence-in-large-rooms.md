@@ -40,3 +40,5 @@ Stock Synapse does send it through every room, so this is a feature that Cairn l
 ## Tests
 
 `tests/client/test_presence.py`, `tests/federation/test_presence_at_a_join.py`, and one beside Synapse in `tests/client/test_synapse_syncs_alike.py`. Each new case was seen to fail before.
+
+The script `clients/presence_frozen_in_room` prints a stranger's `GET`, and so now breaks on the 403. A copy that has the user ask instead, with the same checks, behaves.
