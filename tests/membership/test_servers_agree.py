@@ -52,8 +52,8 @@ def agree(member, witness, room, expected):
     assert views() == (expected, expected)
 
 
-def time_out(server, part, is_taken=False, times=None):
-    """Gives the requests that got a 504, so that the test can deliver them late."""
+def time_out(server, part, is_taken=False, times=None, status=504):
+    """Gives the requests that got that status, so that the test can deliver them late."""
     late, inside = [], threading.local()
 
     def rule(request):
@@ -64,7 +64,7 @@ def time_out(server, part, is_taken=False, times=None):
             inside.is_ours = True
             server.gate.respond(request)
             vars(inside).clear()
-        return 504
+        return status
 
     server.gate.rule = rule
     return late

@@ -108,7 +108,7 @@ class Membership(msgspec.Struct, array_like=True, gc=False):
 
 
 class Doubt(msgspec.Struct, array_like=True, frozen=True):
-    """A third server has said that an invite has ended, or a knock may end with no word."""
+    """An invite or knock may end with no word, or a third server has said that one has ended."""
 
     room_id: str
     invite_id: str
@@ -311,6 +311,8 @@ def record_remote(
         own = remote_membership(event, room_version, stripped)
         own.place = place_of(event)
         record(shard, user_id, event.room_id, own)
+    elif event.membership == "leave":
+        _doubt_invite(shard, user_id, event.room_id, known)
 
 
 def _follows(own: Event, known: Membership, began_from: str) -> bool:
@@ -341,8 +343,16 @@ def end_pending(shard: Shard, user_id: str, event: Event) -> None:
         # Without a payer, a server could leave any number of rows by withdrawing each invite.
         ended = remote_membership(event, known.room_version, [], known.payer)
         record(shard, user_id, event.room_id, ended)
-    elif server_of(known.sender) != shard.server_name:
-        doubt = Doubt(event.room_id, known.event_id, event.event_id, now_ms())
+    else:
+        _doubt_invite(shard, user_id, event.room_id, known, event.event_id)
+
+
+def _doubt_invite(
+    shard: Shard, user_id: str, room_id: str, known: Membership, ending_id: str = ""
+) -> None:
+    """Only the room can tell whether an invite has outlasted the events that crossed it."""
+    if known.membership == "invite" and server_of(known.sender) != shard.server_name:
+        doubt = Doubt(room_id, known.event_id, ending_id, now_ms())
         offer_task(shard, user_id, CHECK_INVITE, msgspec.msgpack.encode(doubt))
 
 
@@ -393,6 +403,8 @@ def reject_remote(shard: Shard, user_id: str, room_id: str, pending_id: str, ts:
     known = MEMBERSHIPS.get(shard, user_id, room_id)
     if known is not None and known.membership in PENDING and known.event_id == pending_id:
         record(shard, user_id, room_id, as_declined(user_id, known, ts))
+    elif known is not None:
+        _doubt_invite(shard, user_id, room_id, known)
 
 
 def as_shown(user_id: str, held: Membership, ignored: frozenset[str]) -> Membership:

@@ -6,7 +6,7 @@ from contextlib import suppress
 from http import HTTPStatus
 
 from cairn.accounts.joins import prolong_join
-from cairn.accounts.memberships import Membership, membership_in
+from cairn.accounts.memberships import Membership, declined_id, membership_in
 from cairn.cluster.front import Front
 from cairn.federation.client import endpoint
 from cairn.federation.errors import Refused, RemoteError, Unreachable
@@ -15,6 +15,7 @@ from cairn.federation.send.shard import absences
 from cairn.federation.verify.front.reserving import NoSpace
 from cairn.protocol.canonical import JsonObject, decode_object
 from cairn.protocol.errors import MatrixError, forbidden, not_found
+from cairn.protocol.events import Event
 from cairn.protocol.versions import ROOM_VERSIONS
 from cairn.rooms.membership import machine
 from cairn.rooms.membership.intents import end_orphaned_joins
@@ -251,7 +252,7 @@ class Driver:
         content = decode_object(row.wish.content) if kind == row.wish.membership else {}
         draft: Signed | None = await self._draft(server, content | {"membership": kind})
         if draft and move.is_remedy:
-            if set(row.strays).isdisjoint(draft.event.auth_events):
+            if not await self._ends_stray(row, draft.event):
                 await self._observe(machine.NoRemedy(row.turn, kind))
                 return
         elif draft and kind == "join":
@@ -263,6 +264,16 @@ class Driver:
         elif not await Join(self._front, draft, self._servers).run(row.needs_invite):
             return
         self._is_granted = draft.event.membership == kind
+
+    async def _ends_stray(self, row: Row, remedy: Event) -> bool:
+        """A decline also ends an invite that the room has yet to store, by citing what it cites."""
+        if not set(row.strays).isdisjoint(remedy.auth_events):
+            return True
+        held = await self._call(membership_in, self._user_id, self._room_id)
+        if remedy.membership != "leave" or held is None or held.place is None:
+            return False
+        is_declined = held.event_id in map(declined_id, row.strays)
+        return is_declined and set(remedy.auth_events) <= set(held.place.auth_events)
 
     async def _once_caught_up(self, join: Signed) -> Signed | None:
         """The event to sign, or None to ask again, as the server may lack our last events."""

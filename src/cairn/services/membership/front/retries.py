@@ -8,6 +8,7 @@ from functools import partial
 
 import msgspec
 
+from cairn.accounts.hidden_invites import show_unanswered
 from cairn.accounts.memberships import PENDING, Doubt, membership_in
 from cairn.cluster.front import Front
 from cairn.cluster.shard.budget_classes import DAY_MS
@@ -113,12 +114,19 @@ async def look_for_watched(front: Front, room_id: str, user_id: str, row: Row) -
 async def _ask_about(front: Front, user_id: str, doubt: Doubt) -> None:
     call, room_id, has_ended = front.cluster.call, doubt.room_id, False
     held = await call(membership_in, user_id, room_id)
-    if held and held.event_id == doubt.invite_id:
+    is_unnamed = not (doubt.ending_id or doubt.server)
+    if is_unnamed and await call(is_member, room_id, user_id) is not None:
+        pass  # Our copy of the room will tell.
+    elif held and held.event_id == doubt.invite_id:
         server = doubt.server or server_of(held.sender)
         if held.membership == "knock" and await call(is_owed, room_id, server):
             return  # A server that lacks the knock answers as if it had refused it.
+        if is_unnamed and abs(now_ms() - held.recorded_ms) < requests.PATIENCE_S * 1000:
+            return  # Its sender stores it only after we have shown it.
         cited = await requests.cited_by(front, server, room_id, user_id)
         has_ended = cited is None or doubt.ending_id in cited
+        if is_unnamed and has_ended:  # That is no proof, so the invite may return.
+            await call(show_unanswered, user_id, room_id, held.event_id, False)
         if not has_ended and (held.membership == "knock" or now_ms() - doubt.heard_ms < DAY_MS):
             return
     elif doubt.server and not (held and held.membership in ("join", *PENDING)):

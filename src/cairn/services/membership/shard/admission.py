@@ -198,7 +198,9 @@ def _admit(room: Room, origin: str, event: Event) -> Entry:
     if outcome.verdict is not Verdict.ACCEPTED or not isinstance(found, Found):
         raise forbidden(outcome.reason or "The room does not allow the event")
     if not outcome.is_duplicate:
-        publish(room, found.entry, skip=origin)
+        # The answer may be lost. Synapse then neither stores the event nor asks again.
+        others = room.joined_servers.get(origin, 0) - (room.membership(event.sender) == "join")
+        publish(room, found.entry, skip="" if others else origin)
     return found.entry
 
 
