@@ -239,5 +239,19 @@ async def test_a_public_room_is_joined_beside_a_decline_and_outlasts_it(
     ] == "join"
 
 
+async def test_also_after_a_change_of_power_levels(peers, alice, host, resident, script):
+    join = await decline_in_vain(peers, alice, host, resident, script, join_rule="public")
+    levels = host.room.state["m.room.power_levels", ""]
+    assert levels.id in (decline := resident.leaves[0]).pdu["auth_events"]
+    newer = levels.pdu["content"] | {"kick": 51}
+    host.room.add(host.server.signer, host.bob, "m.room.power_levels", newer, "")
+    (await join()).ok()
+    host.room.publish(decline)
+    assert await host.link.send([decline]) == {}
+    await eventually(lambda: is_stored(alice, host.room.id, decline))
+    member = (await alice.read(host.room.id, "state", MEMBER, alice.user_id)).ok()
+    assert member["membership"] == "join"
+
+
 async def is_stored(user, room_id, event):
     return (await user.read(room_id, "event", event.id)).status == 200

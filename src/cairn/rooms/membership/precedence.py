@@ -26,13 +26,16 @@ def outranks(room: Room, event: Event, decline: Place) -> bool:
     return is_as_new and event.origin_server_ts > decline.sent_ms
 
 
-def is_applied_after(draft: Signed, decline: Event) -> bool:
-    """The same for a join in a room that is not here, where any ID may be that of power levels."""
+def is_applied_after(draft: Signed, decline: Event, older: Iterable[str]) -> bool:
+    """The same for a join in a room that is not here, where any ID may be that of power levels.
+
+    `older` is what an event that the join cites has cited, so the join's levels are no older.
+    """
     if (join := draft.event).membership != "join":
         return False
     if ROOM_VERSIONS[draft.version].resolution is Resolution.V1:
         return join.depth > decline.depth
-    is_as_new = set(decline.auth_events) <= set(join.auth_events)
+    is_as_new = set(decline.auth_events) <= {*join.auth_events, *older}
     return is_as_new and join.origin_server_ts > decline.origin_server_ts
 
 

@@ -269,11 +269,15 @@ class Driver:
         """A decline also ends an invite that the room has yet to store, by citing what it cites."""
         if not set(row.strays).isdisjoint(remedy.auth_events):
             return True
+        older = await self._cited_by_declined(row.strays) if remedy.membership == "leave" else ()
+        return bool(older) and set(remedy.auth_events) <= set(older)
+
+    async def _cited_by_declined(self, event_ids: Sequence[str]) -> Sequence[str]:
+        """The auth events of the one among these that has ended for the member alone, if any."""
         held = await self._call(membership_in, self._user_id, self._room_id)
-        if remedy.membership != "leave" or held is None or held.place is None:
-            return False
-        is_declined = held.event_id in map(declined_id, row.strays)
-        return is_declined and set(remedy.auth_events) <= set(held.place.auth_events)
+        if held and held.place and held.event_id in map(declined_id, event_ids):
+            return held.place.auth_events
+        return ()
 
     async def _once_caught_up(self, join: Signed) -> Signed | None:
         """The event to sign, or None to ask again, as the server may lack our last events."""
@@ -324,7 +328,11 @@ class Driver:
         # The first server may yet take a leave, which would void whatever rests on what it ends.
         ended = {signed.held_id, *row.strays} if event.membership == "leave" else set()
         may_void = is_other and not ended.isdisjoint(cited)
-        if may_void and draft and is_applied_after(draft, event):
+        if (
+            may_void
+            and draft
+            and is_applied_after(draft, event, await self._cited_by_declined(cited))
+        ):
             may_void = not await requests.is_public(self._front, server, self._room_id)
         # Unless a client waits, only the server that may have the event can end the doubt.
         is_judge = not is_other or (self._number is not None and not may_void)
