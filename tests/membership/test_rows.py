@@ -234,6 +234,7 @@ async def test_a_server_in_the_room_gets_a_forbidden_invite_only_ahead_of_a_new_
 async def test_an_invite_that_is_declined_before_the_room_has_it_is_not_finished(local):
     def check(shard):
         declined = invite(room := new_room(shard))
+        assert unsettled(room) == declined  # The front first tries to finish it.
         for _ in range(2):
             with suppress(MatrixError):
                 make_template(shard, room.room_id, "far.test", DAN, "leave", False)
@@ -241,6 +242,16 @@ async def test_an_invite_that_is_declined_before_the_room_has_it_is_not_finished
         assert withdrawal.membership == "leave" and declined.event_id in withdrawal.auth_events
         settle(room, withdrawal)
         assert unsettled(room) is None and not settle(room, declined)
+
+    await local.on_shard(0, check)
+
+
+async def test_a_question_that_came_before_an_invite_does_not_end_it(local):
+    def check(shard):
+        new = invite(room := new_room(shard))
+        with suppress(MatrixError):
+            make_template(shard, room.room_id, "far.test", DAN, "leave", False)
+        assert settle(room, new)
 
     await local.on_shard(0, check)
 

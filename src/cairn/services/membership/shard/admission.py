@@ -95,8 +95,9 @@ def make_template(
         raise retry_later("This server has yet to judge that user's join", 5000)
     with room.writing():
         signed = rows.read(shard, room_id, user_id).signed if membership == "leave" else None
-        invite = signed.event if signed and signed.event.membership == "invite" else None
-        if invite and room.membership(user_id) in (None, "leave"):
+        # The front has repeated any invite that was there when the request came.
+        invite = signed.event if signed and signed.is_repeated else None
+        if invite and invite.membership == "invite" and room.membership(user_id) in (None, "leave"):
             # They decline an invite that the room lacks, unless this request is an old one.
             withdrawal = withdrawal_of(room, invite)
             rows.advance(shard, room_id, user_id, Failed(invite.event_id, withdrawal))
