@@ -241,8 +241,8 @@ async def test_a_public_room_is_joined_beside_a_decline_and_outlasts_it(
 
 async def test_also_after_a_change_of_power_levels(peers, alice, host, resident, script):
     join = await decline_in_vain(peers, alice, host, resident, script, join_rule="public")
-    levels = host.room.state["m.room.power_levels", ""]
-    assert levels.id in (decline := resident.leaves[0]).pdu["auth_events"]
+    levels, decline = host.room.state["m.room.power_levels", ""], resident.leaves[0]
+    assert levels.id in decline.pdu["auth_events"]
     newer = levels.pdu["content"] | {"kick": 51}
     host.room.add(host.server.signer, host.bob, "m.room.power_levels", newer, "")
     (await join()).ok()
