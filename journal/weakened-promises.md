@@ -28,5 +28,5 @@ An audit of 0.6.0 listed 26 promises that had become weaker or had vanished. Eac
 | 22 | One who has left may get only a checkpoint's hash | Kept. The checkpoint would tell them of later events |
 | 23 | An unverified event after our join restricts nothing | Kept. Any member could make one up |
 | 24 | A read of history gets a 429 after 50 s | Open: `heavy-requests` |
-| 25 | `set-aside/` is outside the budget, and old messages can be refused | Open: `bytes-outside-the-budget`, `cut-hides-overtaken-message` |
+| 25 | `set-aside/` is outside the budget, and old messages can be refused | Both fixed in 0.8.0 |
 | 26 | A time for syncs after a cutover went | Not restored. The manual gives the one that was measured, 7.3 s |

@@ -10,4 +10,4 @@ The first caller looks again only once all its servers have answered. It then sa
 
 **Fix.** A read keeps what was fetched while it ran. And a key counts as denied only if it is missing just after its owner's answer, so one that leaves the cache later is asked for again.
 
-**Test.** `test_a_slow_read_of_stored_keys_does_not_erase_a_key_that_was_fetched_meanwhile` in `tests/federation/test_notaries.py`, which was seen to fail. The second half of the fix has no test of its own.
+**Test.** `test_a_slow_read_of_stored_keys_does_not_erase_a_key_that_was_fetched_meanwhile` in `tests/federation/test_notaries.py`, which was seen to fail. The test after it covers the second half.

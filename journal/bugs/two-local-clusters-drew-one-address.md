@@ -6,6 +6,6 @@
 
 **Cause,** inferred and not traced. The address was one of 51,200. Two clusters that drew the same one before either listened both found it free.
 
-**Fix.** It is one of 6.5 million. That makes the race rarer, and does not remove it. A start that meets it still names the cause.
+**Fix.** Drawing it from 6.5 million only made the race rarer. So the process that draws a block of ports now claims it, by the name of an abstract socket, which the kernel frees when that process ends.
 
-**Test.** None, since only chance shows it.
+**Test.** `tests/node/test_local_addresses.py` makes two clusters draw alike, and was seen to fail.
