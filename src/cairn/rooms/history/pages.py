@@ -248,6 +248,7 @@ def _walk(
         if not walk.crosses_gap:
             return _finish(chunk, shown, start), shown
     at, scanned, size, senders = start, 0, 0, set[str]()
+    oldest = stop if walk.backwards else start if walk.start else None
     while scanned < MAX_SCANNED and size < MAX_PAGE_BYTES:
         batch = min(max(walk.limit - len(shown), scanned, 1), LEAF_SLOTS)
         items, page = _page(sight, at, batch, stop, walk)
@@ -260,6 +261,8 @@ def _walk(
             if len(shown) == walk.limit or size >= MAX_PAGE_BYTES:
                 return _finish(chunk, shown, at), shown
             at = cursor if walk.backwards else cursor + b"\0"
+            if oldest is not None and room.order.is_before(cursor, oldest):
+                continue
             if isinstance(item, Print):
                 shown.append(item)
             elif (trail and trail.has_shown(room, item, sight.viewer)) or not _is_wanted(

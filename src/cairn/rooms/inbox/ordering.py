@@ -18,7 +18,7 @@ from cairn.rooms.intake.places import pull_ancestors
 from cairn.rooms.intake.settling import settle
 from cairn.rooms.model import Cursor, Entry
 from cairn.rooms.room import Room
-from cairn.rooms.store.timeline import GapFiller
+from cairn.rooms.store.timeline import GapFiller, uncut
 from cairn.rooms.write import failures
 from cairn.rooms.write.revising import limit_next_sync
 
@@ -72,7 +72,7 @@ def distant_descendants(room: Room, backlog: Backlog, event_id: str) -> list[int
 
 def _pass_on(room: Room, backlog: Backlog, cycles: Cycles) -> None:
     """The earliest descendants go first, so that no chain is walked twice."""
-    queue: list[tuple[tuple[bool, Cursor], str]] = []
+    queue: list[tuple[Cursor, str]] = []
 
     def offer(event_id: str) -> None:
         if descendant := _earliest_descendant(room, backlog, event_id):
@@ -101,12 +101,13 @@ def _order_parents(room: Room, backlog: Backlog, cycles: Cycles, event_id: str) 
     settle(room)
     if not (descendant := _earliest_descendant(room, backlog, event_id)):
         return []
-    is_compacted, place = rank = _rank(room, descendant)
-    if cycles.stops_at(copy[1], place):
+    rank, place = _rank(room, descendant), room.order.earned_place(descendant)
+    ceiling = room.order.stand_in(place) if room.order.is_behind_cut(place) else place
+    if cycles.stops_at(copy[1], ceiling or place):
         return []
-    if not (is_compacted or failures.is_hopeless(failures.write_of(copy[1]))):
-        pull_ancestors(room, copy[1], GapFiller(room.order, room.events), place)
-    told, has_moved, waiter.ordered_by = [], waiter.ordered_by != place, place
+    if ceiling and not failures.is_hopeless(failures.write_of(copy[1])):
+        pull_ancestors(room, copy[1], GapFiller(room.order, room.events), ceiling)
+    told, has_moved, waiter.ordered_by = [], waiter.ordered_by != rank, rank
     for parent in filter(backlog.children.__contains__, copy[1].prev_events):
         known = backlog.descendants.get(parent)
         if known is None or rank < _rank(room, known) or (known == descendant and has_moved):
@@ -130,7 +131,5 @@ def _earliest_descendant(room: Room, backlog: Backlog, event_id: str) -> int:
     return min(numbers, key=lambda number: _rank(room, number), default=0)
 
 
-def _rank(room: Room, number: int) -> tuple[bool, Cursor]:
-    """Nothing is put ahead of a compacted event, so any other counts for more."""
-    place = room.order.earned_place(number)
-    return room.order.is_behind_cut(place), place
+def _rank(room: Room, number: int) -> Cursor:
+    return uncut(room.order.earned_place(number))

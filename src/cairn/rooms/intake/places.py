@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from cairn.protocol.events import Event
 from cairn.rooms.gaps import corrections, old_history
 from cairn.rooms.gaps.misplaced import ancestors_after
-from cairn.rooms.model import END, START, Cursor
+from cairn.rooms.model import START, Cursor
 from cairn.rooms.store.indexing import INDEXERS
 from cairn.rooms.store.record import PLACED
 from cairn.rooms.store.schema import NUMBER_BYTES
@@ -13,6 +13,7 @@ from cairn.rooms.store.timeline import GapFiller
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import failures, provisional
 from cairn.rooms.write.arrival import Arrival
+from cairn.rooms.write.revising import limit_next_sync
 
 
 def ceiling_of(room: StoredRoom, children: Iterable[int]) -> Cursor | None:
@@ -28,10 +29,19 @@ def ceiling_of(room: StoredRoom, children: Iterable[int]) -> Cursor | None:
         if order.is_behind_cut(place) and not (
             came_expired or provisional.is_in_checkpoint(room, child)
         ):
-            places += (cursor for cursor, _ in order.rows(order.cut, END, 1, backwards=False))
+            places.append(in_sight(room, place))
         else:
             places.append(place)
     return min(places, default=None)
+
+
+def in_sight(room: StoredRoom, place: Cursor) -> Cursor:
+    """The place itself, or its stand-in if the cut has passed it. Needs `writing()`."""
+    while room.order.is_behind_cut(place):
+        if stand_in := room.order.stand_in(place):
+            return stand_in
+        room.shard.atomically(limit_next_sync, room)  # That adds a slot.
+    return place
 
 
 def take_place(

@@ -14,6 +14,7 @@ from cairn.rooms.gaps import cited_hashes, disputes, latecomers, soft_failures
 from cairn.rooms.inbox.inbox import Inbox
 from cairn.rooms.intake import stranded
 from cairn.rooms.intake.ingest import oldest_first
+from cairn.rooms.intake.places import in_sight
 from cairn.rooms.intake.settling import Writing
 from cairn.rooms.model import ACCEPTED, END, SOFT_FAILED, START, Cursor
 from cairn.rooms.room import Room
@@ -21,7 +22,7 @@ from cairn.rooms.store.event_store import LIVE
 from cairn.rooms.store.record import DISPLACED, KIND, MARK, PLACED, Record, decode_record
 from cairn.rooms.store.schema import DISPUTED, NUMBER_BYTES, PINNED, PLACES, RECORDS
 from cairn.rooms.store.timeline import MAX_PAGE, GapFiller
-from cairn.rooms.write import extremities, links, moments, provisional, unjudged
+from cairn.rooms.write import links, moments, provisional, unjudged
 from cairn.rooms.write.arrival import Arrival
 from cairn.rooms.write.revising import announce
 from cairn.rooms.write.storing import commit_withdrawal
@@ -114,16 +115,14 @@ def _unbury(room: Room, numbers: list[int]) -> None:
     events = {entry.event.event_id: entry for entry in filter(None, map(room.entry, numbers))}
     for event in reversed(oldest_first([each.event for each in events.values()], by_parents=True)):
         with room.writing():
-            room.shard.atomically(_put_in_front, room, event, events[event.event_id].number)
+            ceiling = in_sight(room, room.order.cursor_of(number := events[event.event_id].number))
+            room.shard.atomically(_put_in_front, room, event, number, ceiling)
         room.shard.pause()
 
 
-def _put_in_front(room: Room, event: Event, number: int) -> None:
+def _put_in_front(room: Room, event: Event, number: int, ceiling: Cursor) -> None:
     order, record = room.order, room.events.kept_record(number)
-    if not order.rows(room.cut, END, 1, backwards=False):
-        order.vacate(extremities.mark(room))
-    [(first, _)] = order.rows(room.cut, END, 1, backwards=False)
-    order.place(record, cursor := GapFiller(order, room.events).reserve(START, first))
+    order.place(record, cursor := GapFiller(order, room.events).reserve(START, ceiling))
     room.events.save(record)
     if missing := stranded.parents_without_place(room, event):
         order.open_gap(number, event.depth, cursor, missing)

@@ -2,6 +2,10 @@
 
 An event that joins the end takes the *slot* named by a new event number. An ancestor that turns up
 later goes into the slot of its earliest child, ahead of that child, under a longer cursor.
+
+If a cut has passed that child, and no checkpoint stands for the ancestor, it gets a *stand-in*
+place ahead of all that the cut has left. Such a cursor ends in the one that it stands for, so the
+order, and who has read past it, are the same as without the cut.
 """
 
 from bisect import bisect_left, insort
@@ -36,6 +40,8 @@ MAX_DEPTH_AHEAD = 10_000
 """Of the extremities. A refused event that claims more must not make every later one suspect."""
 _VACATED = bytes(NUMBER_BYTES)
 _DIGIT = 4
+_STAND_IN, _ORDINARY = b"\0", b"\1"
+"""What follows the slot in a stand-in's cursor, and the least that does in any other."""
 _LONG_AGO = bytes(NUMBER_BYTES) + LIVE
 _decode_moves = msgspec.msgpack.Decoder(list[tuple[int, bytes]]).decode
 _decode_ids = msgspec.msgpack.Decoder(list[str]).decode
@@ -63,6 +69,19 @@ def between(low: bytes, high: bytes) -> bytes:
     return low.ljust(len(high), b"\0") + b"\x80".ljust(_DIGIT, b"\0")
 
 
+def uncut(cursor: Cursor) -> Cursor:
+    """The place that it stands for, or else itself."""
+    is_stand_in = cursor[NUMBER_BYTES : NUMBER_BYTES + 1] == _STAND_IN
+    return cursor[NUMBER_BYTES + 1 :] if is_stand_in else cursor
+
+
+def _slot_of(cursor: Cursor) -> tuple[bytes, Cursor]:
+    """What the cursors of its slot begin with, and where they start. Stand-ins have their own."""
+    if uncut(cursor) == cursor:
+        return cursor[:NUMBER_BYTES], cursor[:NUMBER_BYTES] + _ORDINARY
+    return (stem := cursor[: 2 * NUMBER_BYTES + 1]), stem
+
+
 class Timeline:
     def __init__(self, shard: Shard, prefix: bytes, head: Head, events: EventStore) -> None:
         self._shard = shard
@@ -87,6 +106,19 @@ class Timeline:
 
     def is_behind_cut(self, cursor: Cursor) -> bool:
         return int.from_bytes(cursor[:NUMBER_BYTES]) <= self._head.cut
+
+    def stand_in(self, place: Cursor) -> Cursor | None:
+        """For a place behind the cut. None if nothing follows the cut."""
+        slot, rest = uncut(place)[:NUMBER_BYTES], uncut(place)[NUMBER_BYTES:]
+        for first, _ in self.rows(self.cut, END, 1, backwards=False):
+            return first[:NUMBER_BYTES] + _STAND_IN + slot + (rest or LIVE)
+        return None
+
+    def is_before(self, cursor: Cursor, token: Cursor) -> bool:
+        """Whether a reader at that token is past it. One from before the horizon may be."""
+        if uncut(cursor) == cursor or token > self.cut:
+            return cursor < token
+        return uncut(cursor) < max(uncut(token), self.boundary_after(self.horizon))
 
     def rows(
         self, low: Cursor, high: Cursor, limit: int, backwards: bool
@@ -170,7 +202,7 @@ class Timeline:
     def has_left(self, vacated: Cursor, low: Cursor) -> bool:
         """Whether the event that was there may have moved below `low`."""
         slot = vacated[:NUMBER_BYTES]
-        return vacated != slot + LIVE or self.cursor_of(int.from_bytes(slot)) < low
+        return vacated != slot + LIVE or self.is_before(self.cursor_of(int.from_bytes(slot)), low)
 
     def waiting_children(self, fingerprint: bytes) -> list[int]:
         """The events that were placed without this parent."""
@@ -313,12 +345,11 @@ class GapFiller:
 
     def reserve(self, latest_parent: Cursor, earliest_child: Cursor) -> Cursor:
         """The front of the child's slot if possible, where a client paging back has yet to look."""
-        slot = earliest_child[:NUMBER_BYTES]
-        if self._timeline.is_behind_cut(slot):
-            return slot
-        if latest_parent < slot:
-            written = self._timeline.rows(slot, earliest_child, 1, backwards=False)
-            reserved = self._reserved[(at := bisect_left(self._reserved, slot)) : at + 1]
+        if self._timeline.is_behind_cut(earliest_child):
+            return earliest_child[:NUMBER_BYTES]
+        if latest_parent < (start := _slot_of(earliest_child)[1]):
+            written = self._timeline.rows(start, earliest_child, 1, backwards=False)
+            reserved = self._reserved[(at := bisect_left(self._reserved, start)) : at + 1]
             return self._before(min([earliest_child, *reserved, *(row[0] for row in written)]))
         return self._before(earliest_child)
 
@@ -331,10 +362,11 @@ class GapFiller:
         self._timeline.move(number, self._before(cursor) if is_kept else cursor)
 
     def _before(self, high: Cursor) -> Cursor:
-        slot = high[:NUMBER_BYTES]
-        written = self._timeline.rows(slot, high, 1, backwards=True)
+        stem, start = _slot_of(high)
+        written = self._timeline.rows(start, high, 1, backwards=True)
         reserved = self._reserved[max(0, (at := bisect_left(self._reserved, high)) - 1) : at]
-        low = max([slot, *reserved, *(row[0] for row in written)])
-        cursor = slot + between(low[NUMBER_BYTES:], high[NUMBER_BYTES:])
+        taken = (*reserved, *(row[0] for row in written))
+        low = max((each for each in taken if each >= start), default=stem)
+        cursor = stem + between(low[len(stem) :], high[len(stem) :])
         insort(self._reserved, cursor)
         return cursor

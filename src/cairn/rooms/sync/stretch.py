@@ -206,8 +206,10 @@ class Stretch:
             has_lost |= any(stop and room.order.has_left(each, stop) for each in page.vacated)
             floor = page.gaps[-1].cursor if page.gaps else START
             for entry in page.entries:
-                if (entry.cursor or START) < floor:
+                if (cursor := entry.cursor or START) < floor:
                     break
+                if stop is not None and room.order.is_before(cursor, stop):
+                    continue
                 if self._is_wanted(entry):
                     if len(found) == self._view.limit or size > MAX_TIMELINE_BYTES:
                         news.is_limited = True
