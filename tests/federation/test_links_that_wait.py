@@ -18,6 +18,7 @@ from tests.federation.test_stranded_messages import (  # noqa: F401
     scene,
 )
 from tests.rooms.room_rig import ADA, Branch, new_room, receive
+from tests.rooms.test_closing_gaps import across
 
 
 @pytest.fixture(autouse=True, params=["1", "2", None], ids=["1", "2", "default"])
@@ -102,3 +103,21 @@ async def test_the_sync_is_limited_if_the_descendant_is_compacted(scene):
     await errors(scene, "a.test", first)
     assert (await last_events(scene, 1))[0] == [first]
     assert await in_room(scene, lambda room: room.timeline(end, 9, backwards=False).vacated)
+
+
+@pytest.mark.parametrize("is_link_first", [True, False])
+async def test_it_goes_ahead_of_what_descends_through_a_compacted_event(scene, is_link_first):
+    branch = await branch_in(scene)
+    withheld = (await in_room(scene, Branch)).say(CAROL, "withheld")
+    first, link = branch.say(CAROL), topic(branch, [withheld.event_id])
+    compacted, last = branch.say(CAROL), branch.say(CAROL)
+
+    def go_on(room):
+        across(room, compacted, room.current)
+        receive(room, last)
+        compact_room(room.shard, room.room_id, 1)
+
+    await in_room(scene, go_on)
+    for event in (link, first) if is_link_first else (first, link):
+        await errors(scene, "a.test", event)
+    assert (await last_events(scene, 9))[0] == [first, last]

@@ -4,6 +4,8 @@ See the limits of promise 4.
 """
 # ruff: noqa: F811
 
+from copy import copy
+
 import pytest
 
 from cairn.cluster.budget.reservations import held
@@ -39,7 +41,9 @@ async def chain(scene, monkeypatch):
     monkeypatch.setattr(Inbox, "make_space_for_ancestor", fits)
     monkeypatch.setattr(long_gaps, "AFTER_SILENCE_S", 0)
     branch = await branch_in(scene, None)
-    events = [branch.say(CAROL), *(topic_by(branch, ADA) for _ in range(12)), branch.say(CAROL)]
+    events = [branch.say(CAROL), *(topic_by(branch, ADA) for _ in range(HELD))]
+    scene.fork = copy(branch)
+    events += [*(topic_by(branch, ADA) for _ in range(12 - HELD)), branch.say(CAROL)]
     await scene.push("a.test", events[-1])
     return events
 
@@ -155,3 +159,18 @@ async def test_the_withheld_parent_goes_ahead_of_the_hole_once_that_is_crossed_t
     await is_shown(scene, chain[HELD])
     listed = [*chain[: HELD + 1], *chain[-2:]]
     assert await last_events(scene, len(listed)) == (listed, [[parent]])
+
+
+async def test_the_withheld_parent_goes_ahead_of_the_messages_behind_many_gaps(scene, chain):
+    """Thirty gaps lead to the same state events. The last to be walked is shown first."""
+    assert await walk(scene, chain[1:]) is Page.DEAD_END
+    branches = [copy(scene.fork) for _ in range(30)]
+    forks = [[b.say(CAROL, str(n)), b.say(CAROL)] for n, b in enumerate(branches)]
+    for hole, message in forks:
+        await scene.push("a.test", message)
+        await walk(scene, [*chain[1 : HELD + 1], hole, message])
+    await show_last(scene, forks[-1])
+    await scene.push("a.test", chain[0])
+    await is_shown(scene, chain[HELD])
+    listed = (await last_events(scene, 99))[0]
+    assert listed.index(chain[HELD]) < listed.index(forks[-1][-1])

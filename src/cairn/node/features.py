@@ -68,6 +68,7 @@ FEATURES = {
         "api.federation.users",
         "federation.fetch.front.absences",
         "federation.fetch.front.absences_at_level_7",
+        "federation.fetch.front.buried",
         "federation.fetch.front.compacted_targets",
         "federation.fetch.front.doubts",
         "federation.receive.front.gap_filler",

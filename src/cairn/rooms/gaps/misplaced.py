@@ -9,6 +9,7 @@ from cairn.rooms.model import END, START, Cursor
 from cairn.rooms.store.event_store import LIVE
 from cairn.rooms.store.record import DISPLACED, VERDICT, Record
 from cairn.rooms.store.schema import NUMBER_BYTES
+from cairn.rooms.store.timeline import uncut
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import kept_hashes, links, unjudged
 
@@ -54,7 +55,7 @@ def ancestors_after(room: StoredRoom, event: Event, cursor: Cursor) -> list[int]
                 return []
             visit_parents(ancestor, is_proven)
         elif crosses_cut and place < room.cut:
-            unproven += _parents_behind_cut(room, record)
+            unproven += _parents_behind_cut(room, record, place >= uncut(cursor))
     return sorted(late, key=late.__getitem__)
 
 
@@ -65,12 +66,16 @@ def _follows_compacted_children(room: StoredRoom, cursor: Cursor) -> bool:
     return any(place[:NUMBER_BYTES] == slot and place != slot + LIVE for place, _ in first)
 
 
-def _parents_behind_cut(room: StoredRoom, record: Record) -> list[Record]:
-    """Only an event that was stranded, refused or late can have a parent that the cut has left."""
+def _parents_behind_cut(room: StoredRoom, record: Record, is_misplaced: bool) -> list[Record]:
+    """Only an event that was stranded, refused or late can have a parent that the cut has left.
+
+    One that `is_misplaced` would have been pulled, with its ancestors, but for the cut.
+    """
     if record.is_stranded:
         copy = unjudged.COPIES.get(room.shard, room.room_id, record.number)
         return list(filter(None, map(room.events.find, copy.prev_events))) if copy else []
-    return links.parents_of(room, record) if record.flags & (DISPLACED | VERDICT) else []
+    is_unusual = is_misplaced or record.flags & (DISPLACED | VERDICT)
+    return links.parents_of(room, record) if is_unusual else []
 
 
 def _is_cited_by_hash(room: StoredRoom, event: Event) -> bool:

@@ -19,6 +19,7 @@ from cairn.cluster.budget.reservations import (
     held,
     most_for_one,
     release,
+    unused,
 )
 from cairn.cluster.shard.ages import stamp_ms
 from cairn.cluster.shard.budget_classes import INBOX, BudgetClass
@@ -48,14 +49,16 @@ ROW_BYTES = 700
 """About what a row takes besides the JSON of its event."""
 MAX_LINKS = 500_000
 """From a room's waiters to what they lack. Each takes about 600 bytes of memory."""
-MAX_LEADS = 10
-"""For one waiter. Its row in `LEADS_TO` is never refused for space, so it must stay small."""
+FREE_LEADS = 10
+"""A waiter's row in `LEADS_TO` has room for these, however full its origin's share is."""
 REFUSED = MemoryClass("refused events", 8 * MIB)
 AT_HAND = MemoryClass("events in inboxes", 16 * MIB)
 """In a busy room most events wait here for a moment, behind some parent that is being fetched."""
 HEARD_EVERY_S = 30.0
 OVERDRAFT = 0.25
 """Of an origin's share."""
+LEADS_OVERDRAFT = 0.05
+"""More of it, for further leads. They come when a walk has found the share full."""
 
 DEAD_END = "This server's share is full of events whose parents it does not give"
 NO_ORIGIN = ""
@@ -219,7 +222,7 @@ class Inbox:
         backlog = self.backlogs.get(hole.room_id)
         if backlog is None or (waiter := backlog.waiters.get(event_id)) is None:
             return
-        if hole.event_id not in waiter.leads_to and len(waiter.leads_to) < MAX_LEADS:
+        if hole.event_id not in waiter.leads_to and self._has_room_for_lead(hole.room_id, waiter):
             backlog.note_descent(waiter, hole.event_id)
             for origin, depth in waiter.copies:
                 self._store_descent(hole.room_id, origin, depth, waiter)
@@ -352,6 +355,15 @@ class Inbox:
             waiting.release()
             self._close_if_empty(room_id, origin)
         return waiting is not None
+
+    def _has_room_for_lead(self, room_id: str, waiter: Waiter) -> bool:
+        def is_within_overdraft(origin: str) -> bool:
+            claim = self._shard, class_for(self._shard, room_id, origin)
+            most = most_for_one(*claim) * (1 + OVERDRAFT + LEADS_OVERDRAFT)
+            return held(*claim, origin) < most and -unused(*claim) < most - most_for_one(*claim)
+
+        is_free = len(waiter.leads_to) < FREE_LEADS
+        return is_free or all(is_within_overdraft(origin) for origin, _ in waiter.copies)
 
     def _store_descent(self, room_id: str, origin: str, depth: int, waiter: Waiter) -> None:
         if (depth, waiter.event_id) in self._unsaved(room_id, origin):

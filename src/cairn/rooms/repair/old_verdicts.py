@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from functools import partial, reduce
 from operator import or_
 
+from cairn.cluster.tasks.queue import Task, schedule_task
 from cairn.protocol.events import Event
 from cairn.protocol.versions import EventIds
 from cairn.rooms.gaps import cited_hashes, disputes, latecomers, soft_failures
@@ -16,7 +17,7 @@ from cairn.rooms.intake import stranded
 from cairn.rooms.intake.ingest import oldest_first
 from cairn.rooms.intake.places import in_sight
 from cairn.rooms.intake.settling import Writing
-from cairn.rooms.model import ACCEPTED, END, SOFT_FAILED, START, Cursor
+from cairn.rooms.model import ACCEPTED, END, SOFT_FAILED, START, Cursor, Entry
 from cairn.rooms.room import Room
 from cairn.rooms.store.event_store import LIVE
 from cairn.rooms.store.record import DISPLACED, KIND, MARK, PLACED, Record, decode_record
@@ -27,6 +28,9 @@ from cairn.rooms.write.arrival import Arrival
 from cairn.rooms.write.revising import announce
 from cairn.rooms.write.storing import commit_withdrawal
 
+ASK_ABOUT_BURIED = "ask what a checkpoint stands for"
+"""A task. Its details are the room's cut."""
+
 
 def judge_again(room: Room) -> None:
     if room.head.gaps:
@@ -34,7 +38,7 @@ def judge_again(room: Room) -> None:
         room.save_head()
     if has_had_gap := room.head.gap_depth or room.head.gap_opened_ms:
         _mark_disputed(room)
-    shown, hidden, buried = list[int](), list[int](), list[int]()
+    shown, hidden, uncovered, is_in_doubt = list[int](), list[int](), list[int](), False
     for record in _uncompacted(room):
         if record.is_stranded:
             shown.append(record.number)
@@ -44,13 +48,18 @@ def judge_again(room: Room) -> None:
         if needs_links and (entry := room.entry(record.number)):
             links.keep(room, record, entry.event, links.parents_of(room, record))
         hidden += [record.number] if record.verdict is SOFT_FAILED else []
-        buried += [record.number] if _is_buried(room, record) else []
-    if buried:
-        _unbury(room, buried)
+        if child := _burying_child(room, record):
+            # Whether some compacted event cited a refused one, only other servers still know.
+            is_refused = not child.is_stranded and child.verdict is not ACCEPTED
+            uncovered += [] if is_refused else [record.number]
+            is_in_doubt |= is_refused
+    unbury(room, [*filter(None, map(room.entry, uncovered))])
     if shown:
         _check_shown(room, shown)
     if hidden and has_had_gap:
         _check_hidden(room, hidden)
+    if is_in_doubt:
+        schedule_task(room.shard, Task(ASK_ABOUT_BURIED, room.room_id, room.head.cut.to_bytes(8)))
     room.head.has_old_verdicts = False
     room.save_head()
 
@@ -96,27 +105,34 @@ def _uncompacted(room: Room) -> Iterator[Record]:
         shard.pause()
 
 
-def _is_buried(room: Room, record: Record) -> bool:
-    """Whether it followed a child behind the cut, though no checkpoint stands for that child."""
+def buried(room: Room) -> list[Entry]:
+    """Pauses."""
+    numbers = [record.number for record in _uncompacted(room) if _burying_child(room, record)]
+    return [*filter(None, map(room.entry, numbers))]
+
+
+def _burying_child(room: Room, record: Record) -> Record | None:
+    """The one that it followed behind the cut, if the checkpoint may not stand for that child."""
     cursor = room.events.cursor(record) if record.flags & DISPLACED else None
     if cursor is None or len(cursor) != NUMBER_BYTES or room.entry(record.number) is None:
-        return False
+        return None
     slot = int.from_bytes(cursor)
     child = room.events.record(slot) if slot > room.head.horizon else None
     if child is None or child.flags & KIND == MARK:
-        return False
+        return None
     # A stranded message that was judged behind the cut is displaced to its own slot.
     was_stranded = child.flags & DISPLACED and room.events.cursor(child) == cursor + LIVE
-    return bool(child.is_stranded or was_stranded or child.verdict is not ACCEPTED)
+    return child if child.is_stranded or was_stranded or child.verdict is not ACCEPTED else None
 
 
-def _unbury(room: Room, numbers: list[int]) -> None:
+def unbury(room: Room, entries: list[Entry]) -> None:
     """Newest first, as each goes ahead of all that the cut has left."""
-    events = {entry.event.event_id: entry for entry in filter(None, map(room.entry, numbers))}
+    events = {entry.event.event_id: entry for entry in entries}
     for event in reversed(oldest_first([each.event for each in events.values()], by_parents=True)):
         with room.writing():
-            ceiling = in_sight(room, room.order.cursor_of(number := events[event.event_id].number))
-            room.shard.atomically(_put_in_front, room, event, number, ceiling)
+            place = room.order.cursor_of(number := events[event.event_id].number)
+            if room.order.is_behind_cut(place) and room.entry(number):
+                room.shard.atomically(_put_in_front, room, event, number, in_sight(room, place))
         room.shard.pause()
 
 

@@ -24,13 +24,13 @@ from cairn.runtime.errors import Unavailable
 async def settle(front: Front, task: Task) -> None:
     call, room_id = front.cluster.call, task.subject
     while inquiry := await call(plan_inquiry, room_id, int.from_bytes(task.details)):
-        old, new = await _search(front, room_id, inquiry) if inquiry.questions else ([], [])
+        old, new = await search(front, room_id, inquiry) if inquiry.questions else ([], [])
         await call(settle_doubts, room_id, old, new)
         if len(old) + len(new) < len(inquiry.questions):
             raise Unavailable("No server has given the history that says what has been here")
 
 
-async def _search(front: Front, room_id: str, inquiry: Inquiry) -> tuple[list[str], list[str]]:
+async def search(front: Front, room_id: str, inquiry: Inquiry) -> tuple[list[str], list[str]]:
     """Those that have been here or are redacted, and those that are proven new."""
     questions, starts = inquiry.questions, inquiry.starts
     least_depth, least_ms = questions[0].depth, min(each.dated_ms for each in questions)
