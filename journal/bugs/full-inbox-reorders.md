@@ -63,7 +63,7 @@ So some links must be forgotten, and then count as missing. A chain with no end 
 The proof shows that bounds must exist. It does not show that ours are the largest: a server that kept bare IDs instead of events would remember more in the same space.
 The best behaviour is to place rightly what is remembered, and to move the rest, with a `limited` sync, when the link comes. `test_walks_that_end_early.py` asserts both.
 
-**Checked** by a third reader, a model. The counting holds, and so does step 1 for a slow chain: after any time, it cannot be told from an endless one. Ten minutes, 100,000 pages and ten gaps are choices, which an honest server can pass.
+**Checked** by a third reader, a model. The counting holds, and so does step 1 for a slow chain: after any time, it cannot be told from an endless one. Ten minutes, 100,000 pages and ten gaps are choices, which an honest server can pass. [All three have since gone](child-before-parent.md#three-bounds).
 
 ## A child before its parent in one reply
 

@@ -27,10 +27,17 @@ The server holds a message that cites an auth event by its hash, and does not ho
 The two cases differ only in what the hash stands for. So a server that shows the first shows the second, which every other server rejects. Cairn withdraws both, and shows the sound one when its auth event comes.
 `tests/federation/test_upgrade_waits_for_lost_auth_events.py` has both cases.
 
-## A late message is shown though a checkpoint covers it: the directory cannot tell
+## A late message was shown though a checkpoint covered it: fixed
 
 A late message is the parent of a refused event behind the cut. The checkpoint covers it only if some compacted message cited that refused event. 0.5.0 freed those messages with their parents' IDs, and kept only hashes of them.
-So two rooms, one with such a citation and one without, leave directories that differ only in what those hashes stand for. Hiding the message loses it in the second room, where nothing stands for it.
-Cairn shows it in both. It is a valid message that no member here had seen, and it goes ahead of all that the cut left.
+The first verdict was that no server can tell, and a second reader, a model, refuted it: other servers still have those messages.
 
-The proof is about our own disk. Another server that still had the compacted messages could settle it, at the cost of fetching all of them again. Cairn does not ask.
+The migration now leaves such a message hidden, and a task walks their history back from the checkpoint's extremities, as for [doubted messages](cut-hid-an-overtaken-message.md). One that the walk meets stays hidden, and the others are shown.
+A parent of a stranded message needs no question, and is shown at once. The cost is one walk for each such room, down to its oldest such message.
+
+**If no server gives that history,** two rooms, one with the citation and one without, look the same. Hiding the message loses it in the second, and no wait is long enough, as the servers may be gone.
+So it is shown after eight tries, which take some minutes. It then has a [stand-in place](child-before-parent.md#an-ancestor-of-a-compacted-event), so each reader gets what a server that never compacted would give.
+
+**The task is made at level 7,** since waiting for level 8 would let a cut take the message unseen. Only a directory of 0.5.0 with such a message has one. 0.7.0 would log it and leave it for a later release.
+
+**Test.** `tests/federation/test_upgrade_asks_what_is_covered.py`, which stands in for 0.5.0 by hiding the message as it did. No directory of a real 0.5.0 has this case.

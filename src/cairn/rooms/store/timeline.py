@@ -116,7 +116,7 @@ class Timeline:
 
     def is_before(self, cursor: Cursor, token: Cursor) -> bool:
         """Whether a reader at that token is past it. One from before the horizon may be."""
-        if uncut(cursor) == cursor or token > self.cut:
+        if uncut(cursor) == cursor or token > cursor[:NUMBER_BYTES]:
             return cursor < token
         return uncut(cursor) < max(uncut(token), self.boundary_after(self.horizon))
 
