@@ -55,14 +55,18 @@ def ancestors_after(room: StoredRoom, event: Event, cursor: Cursor) -> list[int]
                 return []
             visit_parents(ancestor, is_proven)
         elif crosses_cut and place < room.cut:
-            unproven += _parents_behind_cut(room, record, place >= uncut(cursor))
+            # Behind the cut, a run of late events shares a place, and each has been looked at.
+            if (is_misplaced := place > uncut(cursor)) or cursor >= room.cut:
+                unproven += _parents_behind_cut(room, record, is_misplaced)
     return sorted(late, key=late.__getitem__)
 
 
 def _follows_compacted_children(room: StoredRoom, cursor: Cursor) -> bool:
-    """Whether this is the slot in which late parents of compacted events may have been put."""
+    """Whether late parents of compacted events may have been put in this slot, or after it."""
     slot = cursor[:NUMBER_BYTES]
     first = room.order.rows(room.cut, END, 1, backwards=False) if room.head.cut else ()
+    if room.order.is_behind_cut(cursor):
+        return any(uncut(place) != place for place, _ in first)
     return any(place[:NUMBER_BYTES] == slot and place != slot + LIVE for place, _ in first)
 
 
