@@ -54,10 +54,9 @@ def ancestors_after(room: StoredRoom, event: Event, cursor: Cursor) -> list[int]
             if is_too_new or event.event_id in ancestor.prev_events:
                 return []
             visit_parents(ancestor, is_proven)
-        elif crosses_cut and place < room.cut:
+        elif crosses_cut and place < room.cut and not place <= cursor < room.cut:
             # Behind the cut, a run of late events shares a place, and each has been looked at.
-            if (is_misplaced := place > uncut(cursor)) or cursor >= room.cut:
-                unproven += _parents_behind_cut(room, record, is_misplaced)
+            unproven += _parents_behind_cut(room, record, place > uncut(cursor))
     return sorted(late, key=late.__getitem__)
 
 
