@@ -3,14 +3,16 @@
 import contextlib
 import gc
 import os
+import shlex
+import sys
 import time
-from itertools import pairwise
 
 import psutil
 import pytest
 
 from cairn.runtime.cores import usable_cores
 from sim.servers.processes import descendants
+from tests.runner import reaper
 from tests.runner.changed import changed_files, near_tests
 from tests.runner.costs import LEAST_CORES, LONGEST_NAME, RECORDED, Cost, Costs, file_of, quickest
 from tests.runner.scheduler import CoreScheduling
@@ -83,6 +85,11 @@ def pytest_xdist_auto_num_workers(config):
     return max(1, int(config.getoption("--cores") / LEAST_CORES))
 
 
+def pytest_xdist_setupnodes(specs):
+    for spec in specs:
+        spec.python = shlex.join([sys.executable, "-I", "-S", reaper.__file__])
+
+
 def pytest_xdist_make_scheduler(config, log):
     """Only for `-n auto`. With `-n 2`, two tests run at once whatever they need."""
     if _IS_PLANNED not in config.stash:
@@ -93,14 +100,7 @@ def pytest_xdist_make_scheduler(config, log):
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_setup(item):
     item.config.stash[_SHARED_S] = 0.0
-    item.began, item.cpu_readings = time.perf_counter(), [_cpu_s()]
-    return (yield)
-
-
-@pytest.hookimpl(wrapper=True)
-def pytest_runtest_teardown(item):
-    """Servers that are killed take their children's figures with them, so they are read first."""
-    item.cpu_readings.append(_cpu_s())
+    item.began = time.perf_counter(), _cpu_s(item.config)
     return (yield)
 
 
@@ -119,8 +119,8 @@ def pytest_runtest_makereport(item, call):
     report = yield
     item.has_failed = report.failed or getattr(item, "has_failed", False)
     if call.when == "teardown" and not item.has_failed:
-        readings, seconds = [*item.cpu_readings, _cpu_s()], time.perf_counter() - item.began
-        cpu_s = sum(max(0.0, later - earlier) for earlier, later in pairwise(readings))
+        cpu_s = max(0.0, _cpu_s(item.config) - item.began[1])
+        seconds = time.perf_counter() - item.began[0]
         shared_s = item.config.stash[_SHARED_S]
         report.cost = (max(0.0, seconds - shared_s), shared_s, cpu_s / seconds)
     return report
@@ -145,9 +145,11 @@ def _exists(config, test):
     return file.exists() and test.partition("[")[0].rpartition("::")[2] in file.read_text()
 
 
-def _cpu_s():
-    """Of this process and its descendants. One whose parent has died is missed."""
+def _cpu_s(config):
+    """Of this process and its descendants. Only a worker has a reaper, to count the orphans."""
     total = sum(os.times()[2:4]) + time.process_time()
+    if hasattr(config, "workerinput"):
+        total += sum(psutil.Process(os.getppid()).cpu_times()[2:4])
     with contextlib.suppress(ChildProcessError):
         os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)  # Listing children is slow.
         for process in descendants([os.getpid()]):

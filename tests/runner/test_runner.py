@@ -91,26 +91,26 @@ def test_unmeasured_tests_share_their_files_servers():
     assert len(batches(["a.py::1", "a.py::2"], Costs(), 32)) == 1
 
 
-KILLED_AT_THE_END = """
-import os, signal, subprocess, sys, pytest
+KILLS_ITS_SERVER = """
+import os, psutil, signal, subprocess, sys, time
 
-WORK = "import time\\nwhile time.process_time() < 1: pass\\nprint(flush=True)\\ninput()"
+WORK = "import os, time\\nwhile time.process_time() < 1: pass\\nprint(os.getpid())\\ninput()"
 
-@pytest.fixture
-def server():
-    command = ["sh", "-c", '"$0" -c "$1"; true', sys.executable, WORK]
-    with subprocess.Popen(command, stdin=-1, stdout=-1, start_new_session=True) as parent:
-        yield parent
-        os.killpg(parent.pid, signal.SIGKILL)
-
-def test_it(server):
-    server.stdout.readline()
+def test_it():
+    command = ["sh", "-c", '"$0" -uc "$1"; true', sys.executable, WORK]
+    with subprocess.Popen(command, stdin=-1, stdout=-1, start_new_session=True) as server:
+        worker = int(server.stdout.readline())
+        server.kill()
+        server.wait()
+        os.kill(worker, signal.SIGKILL)
+    while psutil.pid_exists(worker):
+        time.sleep(0.01)
 """
 
 
 def test_the_work_of_a_killed_server_is_counted(tmp_path):
-    (tmp_path / "test_a.py").write_text(KILLED_AT_THE_END)
-    command = [sys.executable, "-m", "pytest", "-p", "tests.runner.plugin"]
+    (tmp_path / "test_a.py").write_text(KILLS_ITS_SERVER)
+    command = [sys.executable, "-m", "pytest", "-p", "tests.runner.plugin", "-n1"]
     variables = os.environ | {"PYTHONPATH": str(Path(__file__).parents[2])}
     subprocess.run(command, cwd=tmp_path, env=variables, check=True)
     cost = Costs.read(tmp_path / ".pytest_cache/d/runner/costs.tsv")["test_a.py::test_it"]
