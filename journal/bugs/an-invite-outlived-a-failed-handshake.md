@@ -19,6 +19,8 @@
 
 **A question ended a new invite.** One of ten runs of a new test got a 403 for an invite. A `make_leave` that was already under way is the inferred cause, as it counted as that invite's decline. It now ends only an invite that was there when it came.
 
-**A false alarm.** Two of the runs flagged "after an acknowledged join both servers have leave". Each was a join that found the member joined, while a kick was on its way. The checker excuses that, unless another member's `send_join` follows, which it took for this one's.
+**Afterwards** two runs of that seed showed no such case among 1,436 memberships.
+
+**A false alarm.** Three of the five runs flagged "after an acknowledged join both servers have leave". Each was a join that found the member joined, while a kick was on its way. The checker excuses that, unless another member's `send_join` follows, which it took for this one's.
 
 **Tests.** `tests/membership/test_invites_beside_failed_handshakes.py`.

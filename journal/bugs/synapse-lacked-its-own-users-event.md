@@ -12,4 +12,9 @@ A real Synapse showed two cases in their first runs. The answer to a second memb
 
 **What is left.** An event that crosses a server's first join reaches it with the next event, or with the merge that follows within about a minute.
 
-**Tests.** `tests/membership/test_handshakes_of_a_resident.py`.
+**Two races are Synapse's own.** The load of handshakes showed them, and a stock Synapse as the room's server has the same outcome. The specification gives handshakes and transactions no order.
+
+- An invite overtakes the kick before it. Synapse applies the kick last, and does not show the invite. Waiting for the kick's delivery would make that rarer, but Synapse acknowledges a transaction before it has applied it. That was not tried.
+- A member's leave is still on its way when another member joins and leaves. The join's answer brings the first back on Synapse, which is sent nothing more.
+
+**Tests.** `tests/membership/test_handshakes_of_a_resident.py` and `test_synapse_loses_a_race_with_any_host.py`.
