@@ -15,8 +15,8 @@ HEADROOM = 1.15
 on a full machine its timeouts would expire for no fault of Cairn's."""
 TRIALS = ("tests/faults/", "tests/overload/", "tests/scenarios/", "tests/upgrade/")
 """These judge how long a cluster takes under load. They run first, together, with more headroom."""
-TRIAL_HEADROOM = 1.6
-LEAST_CORES = 2 / 3
+TRIAL_HEADROOM = 1.5
+LEAST_CORES = 0.5
 """Even for a test that mostly waits. This also sets the number of workers."""
 LONG_S = 10.0
 
