@@ -20,12 +20,13 @@ Once the shards own 80% of the space, the governor drops the oldest in the whole
 In process, with 100 senders: 36 bytes a message before parity, which makes 62 on twelve nodes. Cuts of 10,000 messages took 21 to 26 µs of the shard's thread for each, against 17 to 30 without, in three runs each on a busy machine.
 A full server has for them what its classes leave unused, less a tenth of the space. For Kettleworth with its uploads full there is none, and its history is as long as before. Both figures are reckoned.
 
-A backup and a move copy them like any blob. A standby cannot drop them, so a move to a smaller budget can wait for space: lower the old cluster's budget first.
+A backup and a move copy them like any blob, and a standby cannot drop them. At first they therefore barred a move or a restore to a budget that all else fitted: 50 MB of IDs were refused at 40 MB, and the restore said that messages would go.
+Now `move start` has the old cluster drop what the new governor would, before the copy begins. A restore leaves out all the sealed IDs of as few shards as need be. Leaving out only the oldest parts lost: after a merge that stopped halfway it can leave a hole in a room's list, and the job would then not name the room.
 Once the horizon has passed both a compacted message and its later redaction, another order redacts that message again, which changes nothing.
 
 ## What no server can do
 
 A redaction must name its target's whole ID, and no API asks a device for one. From room version 3 an ID is a 256-bit hash, so n of them take 32n bytes in any form. A disk of B bytes therefore lacks some once more than B/32 messages have passed through it, and each that it keeps takes space from something else.
-Cairn gives them up only for data that it has promised to keep, or for the margin that writes need. Cuts before level 8 kept none, and those cannot be made again.
+That proves the need for some line, and not for ours, as a second reader found: IDs go before the media cache, which could be fetched again, and at 80%, where nothing is slowed yet. The other order would leave an old server no cache. Cuts before level 8 kept none, and those cannot be made again.
 
-**Tests.** `tests/budget/test_compacted_ids.py` and `tests/moderation/test_redacting_compacted_messages.py`.
+**Tests.** `tests/budget/test_compacted_ids.py`, and in `tests/moderation/`, `test_redacting_compacted_messages.py` and `test_compacted_ids_in_a_smaller_budget.py`.

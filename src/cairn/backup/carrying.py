@@ -6,7 +6,6 @@ further records, which make its accounts, devices and keys those of the newer ba
 
 from collections.abc import Iterator
 from dataclasses import dataclass
-from typing import cast
 
 import msgspec
 from msgspec.structs import replace
@@ -30,21 +29,19 @@ from cairn.backup.files import Damaged
 from cairn.backup.growing import GrowingCopy, open_backup
 from cairn.backup.points import Point
 from cairn.backup.reopenings import closed_between, left_if_closed
-from cairn.backup.shards import Tell, opening_shards
+from cairn.backup.shards import Tell, opening_shards, readable
 from cairn.backup.store import Store
 from cairn.cluster.commit.records import encode_record
-from cairn.cluster.commit.replica import Replica
 from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.levels import NEWEST_LEVEL
 from cairn.cluster.restores import RESTORES
 from cairn.cluster.shard.eras import follows_from
 from cairn.cluster.shard.overlay import Writes
 from cairn.cluster.shard.position_tags import lacks_last_tag_of
-from cairn.cluster.shard.shard import POSITION_KEY, Shard
+from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Table, key_of, parts_of
 from cairn.federation.lost_keys import LOST_KEYS
 from cairn.rooms.store.schema import KNOWN_SERVERS
-from cairn.storage.engine import Row
 
 COUNTED_REOPENINGS_FORMAT = 7
 RECORD_BYTES = 256 << 10
@@ -132,7 +129,7 @@ async def _digests_of(point: Point, files: BlobFiles) -> _Digests:
         for index, copy in enumerate(point.shards):
             async with opened(index, copy) as replica:
                 for table in _COMPARED:
-                    rows = table.under(_readable(replica))
+                    rows = table.under(readable(replica))
                     digests.update(((table.prefix, key), hash(value)) for key, value in rows)
     return digests
 
@@ -157,7 +154,7 @@ async def _carry(
     async with opening_shards(files, None) as old_ones, opening_shards(newer_files, None) as others:
         for index, (copy, later) in enumerate(zip(point.shards, newer.shards, strict=True)):
             async with old_ones(index, copy) as old_replica, others(index, later) as new_replica:
-                old, new = _readable(old_replica), _readable(new_replica)
+                old, new = readable(old_replica), readable(new_replica)
                 if later.head.sequence < copy.head.sequence or not _follows(new, old, point):
                     return None
                 closed = dict(closed_between(old, new))
@@ -238,18 +235,3 @@ def _records_of(changes: Iterator[_Change]) -> Iterator[bytes]:
             writes, size = {}, 0
     if writes:
         yield encode_record(writes)
-
-
-class _Reader:
-    """As much of a shard and its store as reading a plain table needs."""
-
-    def __init__(self, replica: Replica) -> None:
-        self.store, self.get, self._replica = self, replica.get, replica
-        self.position = int.from_bytes(self.get(POSITION_KEY) or b"")
-
-    def scan(self, start: bytes, end: bytes, limit: int, reverse: bool) -> list[Row]:
-        return self._replica.page(start, end, limit, reverse)
-
-
-def _readable(replica: Replica) -> Shard:
-    return cast(Shard, _Reader(replica))

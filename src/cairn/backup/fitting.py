@@ -14,7 +14,7 @@ from cairn.cluster.deployment.health import LOW_FREE_BYTES
 from cairn.cluster.deployment.home import Charter, SetupError
 from cairn.cluster.deployment.reports import gather_reports
 from cairn.cluster.deployment.total import present_budget
-from cairn.move.pairing import Size, data_bytes
+from cairn.move.pairing import Size, data_bytes, needed_bytes
 from cairn.runtime.errors import Unavailable
 from cairn.services.budget.loss import least_budget
 from cairn.services.budget.policy import Gauge
@@ -43,6 +43,11 @@ def loss_on_restore(point: Point, charter: Charter) -> str | None:
         f"of the backup, so the oldest would be dropped. Keeping them takes "
         f"{least_budget(is_enough)}."
     )
+
+
+def fits_whole(point: Point, charter: Charter) -> bool:
+    needed = needed_bytes(Size(point.archived_bytes(), point.catalogued_bytes()), charter)
+    return needed <= charter.budget_bytes and not loss_on_restore(point, charter)
 
 
 async def restored_entitlement(access: Access, point: Point) -> Entitlement:

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from pathlib import Path
-from typing import TypeVar
+from typing import TypeVar, cast
 
 from msgspec.structs import replace
 
@@ -16,6 +16,7 @@ from cairn.cluster.commit.records import encode_segment
 from cairn.cluster.commit.replica import Replica
 from cairn.cluster.directory import Head, Manifest, Segment
 from cairn.cluster.shard.blobs import folder_of
+from cairn.cluster.shard.shard import POSITION_KEY, Shard
 from cairn.move.inspection import read_catalogue
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
@@ -117,3 +118,18 @@ async def opening_shards(
         finally:
             engine.close()
             await log.close()
+
+
+class _Reader:
+    """As much of a shard and its store as reading a plain table needs."""
+
+    def __init__(self, replica: Replica) -> None:
+        self.store, self.get, self._replica = self, replica.get, replica
+        self.position = int.from_bytes(self.get(POSITION_KEY) or b"")
+
+    def scan(self, start: bytes, end: bytes, limit: int, reverse: bool) -> list[Row]:
+        return self._replica.page(start, end, limit, reverse)
+
+
+def readable(replica: Replica) -> Shard:
+    return cast(Shard, _Reader(replica))

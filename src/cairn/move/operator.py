@@ -28,9 +28,11 @@ from cairn.move.partner import exchange_keys, introduce
 from cairn.move.state import REST_PER_POLL, TENURES, carry_out, read_standing
 from cairn.move.status import SLOW_ADVICE, STALL_PATIENCE_S, CopyWait, Status, status_of
 from cairn.move.target import CopyProgress
+from cairn.rooms.compaction.dropping_ids import reclaim_ids
 from cairn.runtime import clock
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
+from cairn.services.budget.freeing import drop_oldest_ids
 from cairn.storage.engine import Row
 from cairn.storage.log import read_key
 
@@ -83,6 +85,8 @@ class Operator:
             await _persist(self._require_no_rotation_owed)
         await _persist(lambda: pairing.adopt_terms(self.access))
         terms, size = await self._terms(bytes_per_s), await _persist(self._measure)
+        holdings = await _persist(partial(space.holdings_of, self.access))
+        size = replace(size, blob_bytes=max(0, size.blob_bytes - holdings.ids_bytes()))
         try:
             await _persist(lambda: self._pair(invitation, terms, size), PAIRING_PATIENCE_S)
         except Unavailable as error:
@@ -90,12 +94,27 @@ class Operator:
                 "The new cluster is not running, cannot be reached, runs another release, or has "
                 f"another pairing secret ({error}). Removing a node voids earlier invitations."
             ) from error
+        if holdings.ids_bytes():
+            await self._drop_ids_that_do_not_fit(invitation, holdings)
         rows = [(pairing.INVITATION_KEY, directory.encode(invitation))]
         if mark := replacement_mark(self.access.home):
             rows.append((pairing.MARK_KEY, mark))
         await self._request(
             lambda now: cutover.start(now, invitation.cluster_id), rows, terms.format
         )
+
+    async def _drop_ids_that_do_not_fit(
+        self, invitation: Invitation, holdings: space.Holdings
+    ) -> None:
+        """Before the copy begins, as a standby can drop none, and a full one hears of no drop."""
+        new = pairing.new_partner(self.access, invitation, is_given=True)
+        await new.sync()
+        with contextlib.closing(Peer(invitation.addresses, new)) as peer:
+            asking = partial(peer.call, target.ids_excess, holdings)
+            excess = await _persist(asking, STALL_PATIENCE_S)  # Its workers are only starting.
+        if excess:
+            await drop_oldest_ids(cluster := await self._cluster(), excess)
+            await cluster.call_all(reclaim_ids)
 
     async def _require_no_rotation_owed(self) -> None:
         """The new cluster rotates the key only for lists of keys that come after the pairing."""
@@ -347,10 +366,13 @@ class Operator:
             bytes_per_s=bytes_per_s,
         )
 
-    async def _measure(self) -> Size:
+    async def _cluster(self) -> Cluster:
         cluster = Cluster("", self.access.charter.shard_count, self.access.dialer)
         cluster.adopt(directory.parse_view((await self._log.read([directory.VIEW_SPAN]))[0]))
-        return await source.measure(cluster)
+        return cluster
+
+    async def _measure(self) -> Size:
+        return await source.measure(await self._cluster())
 
     async def _pair(self, invitation: Invitation, terms: pairing.Terms, size: Size) -> None:
         """The new cluster's keys are stored first, as ours may void the invitation's secret."""

@@ -4,7 +4,7 @@ from humanfriendly import format_size
 from msgspec import Struct
 from msgspec.structs import replace
 
-from cairn.cluster.budget.terms import Entitlement
+from cairn.cluster.budget.terms import Entitlement, Terms
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.total import present_budget
 from cairn.cluster.directory import SHARES_KEY, decode, encode
@@ -13,6 +13,7 @@ from cairn.cluster.shard.blobs import folder_of
 from cairn.cluster.site import Site
 from cairn.move.source import Source
 from cairn.net.rpc.peers import remote
+from cairn.rooms.gaps.compacted_ids import IDS_CLASS
 from cairn.services.budget.loss import least_budget, measured
 from cairn.services.budget.meter import Meter
 from cairn.services.budget.owned import Survey
@@ -28,6 +29,9 @@ class Holdings(Struct, frozen=True):
     surveys: list[Survey] = []
     kept_share: float = 1.0
     """How much of its history and floor the old cluster itself has room for."""
+
+    def ids_bytes(self) -> int:
+        return sum(each.reserved.get(IDS_CLASS.name, 0) for each in self.surveys)
 
 
 @remote("move.read_names")
@@ -64,15 +68,30 @@ async def adopt_shares(front: Front, shares: dict[str, float], old_budget_bytes:
     await access.log.commit([Change(put=[*rows, Entitlement().row()])])
 
 
+def _holding(front: Front, holdings: Holdings) -> tuple[Meter, Terms]:
+    meter = Meter.of(front)
+    meter.surveys = holdings.surveys
+    # The shares that an earlier attempt brought may have been raised since.
+    return meter, replace(meter.terms(), shares=meter.configured_shares(), is_divided=True)
+
+
+async def ids_excess(front: Front, holdings: Holdings) -> int:
+    """The sealed bytes of compacted IDs that the new cluster would drop as soon as it served.
+
+    Zero if the move is to be refused all the same.
+    """
+    if await shortage(front, holdings):
+        return 0
+    meter, terms = _holding(front, holdings)
+    return int(meter.at_rest(terms).ids_excess() / meter.parity_cost())
+
+
 async def shortage(front: Front, holdings: Holdings) -> str | None:
     """In words, if the new cluster would cut history that the old one has room for.
 
     Within the tolerance it cuts none: see `presumed_room`.
     """
-    meter = Meter.of(front)
-    meter.surveys = holdings.surveys
-    # The shares that an earlier attempt brought may have been raised since.
-    terms = replace(meter.terms(), shares=meter.configured_shares(), is_divided=True)
+    meter, terms = _holding(front, holdings)
     gauge = meter.at_rest(terms)
     kept = int(gauge.lasting() * holdings.kept_share)
     if kept <= TOLERANCE * gauge.room():

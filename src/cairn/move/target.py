@@ -97,6 +97,13 @@ async def space_shortage(target: Target, holdings: space.Holdings) -> str | None
     return await space.shortage(target.front, holdings)
 
 
+@remote("move.ids_excess")
+async def ids_excess(target: Target, holdings: space.Holdings) -> int:
+    if target.front is None:
+        raise Unavailable(_NO_WORKERS)
+    return await space.ids_excess(target.front, holdings)
+
+
 @remote("move.adopt_shares")
 async def adopt_shares(target: Target, shares: dict[str, float], old_budget_bytes: int) -> None:
     if target.front is None:
@@ -257,6 +264,7 @@ def _profile_key(access: Access, name: str) -> bytes:
 OFFERED = (
     offer,
     space_shortage,
+    ids_excess,
     adopt_shares,
     node_profiles,
     owe_rotation,

@@ -13,6 +13,7 @@ from cairn.backup.carrying import Carrying, carry_credentials
 from cairn.backup.files import KEY_VARIABLE, recovery_key
 from cairn.backup.fitting import loss_on_restore
 from cairn.backup.growing import open_backup
+from cairn.backup.leaving_out_ids import LEFT_OUT, with_ids_that_fit
 from cairn.backup.points import Point
 from cairn.backup.restoring import (
     check_backup,
@@ -145,6 +146,9 @@ def command(
                     _create(home, point, nodes or 1, engine or options.DEFAULT_ENGINE, budget_bytes)
             charter = home.read_charter()
             charter = replace(charter, budget_bytes=budget_bytes or charter.budget_bytes)
+            point = uvloop.run(with_ids_that_fit(point, files, charter))
+            if point != carrying.point:
+                carrying = Carrying(point, carrying.source, [*carrying.warnings, LEFT_OUT])
             remedy = "Run this again with a larger --budget"
             confirm_side_effect(yes, lambda: loss_on_restore(point, charter), remedy)
             with show_progress() as tell, explaining_a_full_disk(home.path):

@@ -61,9 +61,13 @@ def settle(shard: Shard, least_bytes: int = 0) -> None:
     for tree in _trees(shard):
         if tree.hot_bytes >= least_bytes or not tree.is_measured:
             seal(tree)
-        _reclaim(tree, is_thorough=True, is_patient=False)
+        reclaim_now(tree)
         merge_due_runs(tree)
     shard.wants_snapshot = True
+
+
+def reclaim_now(tree: Tree) -> None:
+    _reclaim(tree, is_thorough=True, is_patient=False)
 
 
 def free_dropped(shard: Shard) -> None:

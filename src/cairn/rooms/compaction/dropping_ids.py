@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from cairn.cluster.sealed.groups import live_extents
+from cairn.cluster.sealed.upkeep import reclaim_now
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.rooms.gaps.compacted_ids import COMPACTED_IDS, KEY
@@ -35,6 +36,13 @@ def drop_ids(shard: Shard, index: int, through_s: int) -> None:
         for prefix, last in ends.items():
             COMPACTED_IDS.drop(shard, prefix, last + b"\0")
             shard.pause()
+
+
+@operation("compaction.reclaim_ids")
+def reclaim_ids(shard: Shard, index: int) -> None:
+    """Give back the space of dropped ones now."""
+    with shard.in_background():
+        reclaim_now(COMPACTED_IDS.tree(shard))
 
 
 def _extents(shard: Shard) -> Iterator[tuple[bytes, int]]:
