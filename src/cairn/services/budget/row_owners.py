@@ -11,6 +11,7 @@ from cairn.cluster.shard.tables import Table, key_of, parts_of
 from cairn.rooms.compaction.measuring import Size
 from cairn.rooms.notifications import earlier_marks, mentions, tallies
 from cairn.rooms.outbox import debts
+from cairn.rooms.registry import peek_head
 from cairn.rooms.store.doubted import DOUBTED
 from cairn.rooms.store.schema import PREFIX_BYTES, ROOM_PREFIXES
 
@@ -34,6 +35,8 @@ def owner_of(shard: Shard, table: Table, key: bytes) -> Owner | None:
         return key[:PREFIX_BYTES], OF_MESSAGES
     if table is DOUBTED.table:
         return key[: key.find(0) + 1], IN_DOUBT
+    if table is debts.DOUBTS.table and (prefix := _room_if_uncut(shard, key)):
+        return prefix, OF_MESSAGES
     if table is profiles.WORDS.table:
         key = key[key.find(0) + 1 :]
     if (first := key[:1]) == _PREFIX:
@@ -44,6 +47,13 @@ def owner_of(shard: Shard, table: Table, key: bytes) -> Owner | None:
     if first == _USER_ID and name.endswith(shard.local(_own_suffix)):
         return name, KIND_OF.get(table, "")
     return None
+
+
+def _room_if_uncut(shard: Shard, key: bytes) -> bytes | None:
+    """A doubt behind the cut is floor, as no cut frees it, and a room can gain any servers."""
+    room_id, number = parts_of(key, str, int)
+    head = peek_head(shard, room_id)
+    return ROOM_PREFIXES.get(shard, room_id.encode()) if head and number > head.cut else None
 
 
 def _own_suffix(shard: Shard) -> bytes:
