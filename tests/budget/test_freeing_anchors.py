@@ -18,6 +18,7 @@ from cairn.rooms.registry import require_room
 from cairn.rooms.store.schema import CUT_TARGETS
 from cairn.services.budget import governor
 from cairn.services.budget.freeing import free_anchors
+from cairn.services.budget.owned import survey
 from tests.budget.floods import noise
 from tests.budget.test_consent import scripted
 from tests.federation.test_outbound_log import Sender, add
@@ -130,12 +131,13 @@ async def test_a_room_that_fell_quiet_long_ago_shields_no_other_rooms_anchors(lo
 async def test_the_governor_has_a_frozen_room_shed_its_redactions_once_they_are_of_age(
     local, scripted, monkeypatch, danger
 ):
-    def talk(shard):
-        begin_counting(room := new_room(shard))
-        for _ in range(1200):
+    def talk(shard, name, kind):
+        begin_counting(room := new_room(shard, name=name))
+        survey(shard, 0)  # A baseline that was guessed later would hide some of the growth.
+        for _ in range(300):
             target = say(room).event.event_id
             with room.writing():
-                room.send(ADA, "m.room.redaction", {"redacts": target})
+                room.send(ADA, kind, {"redacts": target, "msgtype": "m.text", "body": ""})
             shard.pause()
         compact_room(shard, room.room_id)
         seal(CUT_TARGETS.tree(shard))  # Its rows count once they are sealed.
@@ -148,16 +150,18 @@ async def test_the_governor_has_a_frozen_room_shed_its_redactions_once_they_are_
         sharing = SimpleNamespace(excused=int, spared=0, **verdict)
         monkeypatch.setattr(governor, "weigh_rooms", lambda *_: asyncio.sleep(0, (rooms, sharing)))
         await cluster.front.tick()
-        return (await local.call(message_ages, 0))[0].floor_growth
+        return {room.room_id: room.floor_growth for room in await local.call(message_ages, 0)}
 
     monkeypatch.setattr("cairn.services.budget.recounting.REST_FACTOR", 0)
-    frozen = {await local.on_shard(0, talk)}
+    room = await local.on_shard(0, lambda shard: talk(shard, "a", "m.room.redaction"))
+    twin = await local.on_shard(0, lambda shard: talk(shard, "b", "m.room.message"))
     async with scripted("a") as cluster:
         await cluster.front.settle()
         cluster.front.call, cluster.front.by_shard = local.cluster.call, local.cluster.by_shard
-        assert await growth_after(80, frozen) > 25_000
-        assert await growth_after(100, set()) > 25_000
-        assert await growth_after(100, frozen) < 2500
+        assert (await growth_after(80, {room}))[room] > 25_000
+        assert (await growth_after(100, set()))[room] > 25_000
+        left = await growth_after(100, {room, twin})
+        assert left[room] - 2500 < left[twin] < 10_000, "A cut leaves some rows of its own"
 
 
 async def test_rejected_state_beside_a_gap_counts_as_anchors_and_goes_with_them(local, monkeypatch):
