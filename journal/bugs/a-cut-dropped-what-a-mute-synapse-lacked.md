@@ -26,4 +26,6 @@ No rule could keep copies only for the servers that need them. Until it pulls, o
 
 **What it costs.** The last two columns: a Synapse that stores over 33 a second had got such a backlog in order. A server that keeps everything had got it as slowly, and nothing tells the two apart. A mute server also keeps its part of the share in use, and each copy has a row for each such server.
 
+**Those rows froze rooms.** They counted as floor. With twelve mute servers, SQLite and a budget of 20 MB, 7,488 short messages left 6.6 MB of them, and the room was frozen though a cut would have freed them. A tester, a model, found that. Now they are weighed with the room's messages until a cut passes them (`tests/budget/test_doubts_are_weighed.py`). So they shorten that room's history: by about 75 bytes for each event and server on SQLite, and 6 on RocksDB. One row for each range of events would cost less, and is not built.
+
 **Tests.** `tests/federation/test_cuts_keep_what_is_in_doubt.py`, and `test_one_that_hides_every_answer_stores_all_of_a_backlog_that_a_cut_has_passed`.
