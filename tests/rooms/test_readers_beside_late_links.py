@@ -190,7 +190,7 @@ async def search(tmp_path, monkeypatch, seeds):
     return counts
 
 
-@pytest.mark.parametrize("seeds", [(0, 5, 16, 128), (22, 35, 53, 271)])
+@pytest.mark.parametrize("seeds", [(5, 16, 128, 322), (22, 35, 53, 271)])
 async def test_only_a_missing_link_puts_a_child_first(tmp_path, monkeypatch, seeds):
     counts = await search(tmp_path, monkeypatch, seeds)
     assert counts["walks"] and counts["synced late"]

@@ -14,7 +14,9 @@ from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import kept_hashes, links, unjudged
 
 
-def ancestors_after(room: StoredRoom, event: Event, cursor: Cursor) -> list[int]:
+def ancestors_after(
+    room: StoredRoom, event: Event, cursor: Cursor, compacted: list[Record] | None = None
+) -> list[int]:
     """Those that looked unrelated until this event came, and must be pulled ahead of `cursor`.
 
     They move oldest first, so the order is causal at every pause. If the event goes behind the
@@ -24,6 +26,8 @@ def ancestors_after(room: StoredRoom, event: Event, cursor: Cursor) -> list[int]
     alone can put a child, past the anchor horizon. And where senders choose IDs, a child can
     name a parent that is written later. So unless hashes lead to it, nothing moves that is dated
     after the child came.
+
+    `compacted` is given those that cannot move, because the cut has passed them.
     """
     slot = int.from_bytes(cursor[:NUMBER_BYTES])
     if slot <= room.head.horizon:
@@ -57,6 +61,8 @@ def ancestors_after(room: StoredRoom, event: Event, cursor: Cursor) -> list[int]
         elif crosses_cut and place < room.cut and not place <= cursor < room.cut:
             # Behind the cut, a run of late events shares a place, and each has been looked at.
             unproven += _parents_behind_cut(room, record, place > uncut(cursor))
+            if compacted is not None and place > uncut(cursor):
+                compacted.append(record)
     return sorted(late, key=late.__getitem__)
 
 

@@ -7,9 +7,9 @@ from cairn.rooms.gaps import corrections, old_history
 from cairn.rooms.gaps.misplaced import ancestors_after
 from cairn.rooms.model import START, Cursor
 from cairn.rooms.store.indexing import INDEXERS
-from cairn.rooms.store.record import PLACED
+from cairn.rooms.store.record import PLACED, Record
 from cairn.rooms.store.schema import NUMBER_BYTES
-from cairn.rooms.store.timeline import GapFiller
+from cairn.rooms.store.timeline import GapFiller, uncut
 from cairn.rooms.stored_room import StoredRoom
 from cairn.rooms.write import failures, provisional
 from cairn.rooms.write.arrival import Arrival
@@ -71,7 +71,8 @@ def take_place(
 def pull_ancestors(
     room: StoredRoom, event: Event, filler: GapFiller, ahead_of: Cursor, is_earned: bool = True
 ) -> None:
-    for number in ancestors_after(room, event, ahead_of):
+    late = ancestors_after(room, event, ahead_of, compacted := list[Record]())
+    for number in late:
         if not is_earned:
             room.order.note_earned(number, room.order.earned_place(number))
         corrections.note_move(room, ahead_of[:NUMBER_BYTES])
@@ -79,6 +80,17 @@ def pull_ancestors(
         if (entry := room.entry(number)) is not None:
             with failures.guarded(room.shard, failures.write_of(event)):
                 INDEXERS.moved.run(room, entry)
+        room.shard.pause()
+    if compacted and uncut(ahead_of) != ahead_of:
+        _pull_gaps(room, compacted, uncut(room.order.cursor_of(late[0]) if late else ahead_of))
+
+
+def _pull_gaps(room: StoredRoom, compacted: list[Record], place: Cursor) -> None:
+    """These would have moved there. The stand-ins of parents that they still lack must. Pauses."""
+    for record in compacted:
+        lacks_parent = record.is_stranded or provisional.given_for(room, record.number) is not None
+        if lacks_parent and place < uncut(room.order.earned_place(record.number)):
+            room.order.note_earned(record.number, place)
         room.shard.pause()
 
 

@@ -130,7 +130,7 @@ ORIGINALS = Table(
 MOVES = Table(53, "moves in the timeline", _HORIZON)
 """By event number: for each move, how many the room had had before it, and the cursor it left."""
 EARNED_PLACES = Table(2160, "places that old history has earned", _HORIZON)
-"""By event number, if it is shown further back. See `gaps.old_history`."""
+"""By event number, if it is shown further back (`gaps.old_history`), or a cut kept it back."""
 PARKED = Table(57, "parked extremities", Retention(Keep.FLOOR, "Until an event descends from it."))
 """By event number: the ID of its group in the room's head."""
 FETCHED_AGAIN = Table(58, "old messages that were fetched", _HORIZON)
