@@ -104,7 +104,8 @@ class GeneratedHistory:
     def _store(self):
         self.rows["event_forward_extremities"] = [(room.tip, room.id) for room in self.rooms]
         with psycopg.connect(self.synapse.postgres.url) as connection:
-            connection.execute("DELETE FROM event_forward_extremities")
+            query = "DELETE FROM event_forward_extremities WHERE room_id = ANY(%s)"
+            connection.execute(query, [[room.id for room in self.rooms]])
             for table, columns in _COLUMNS.items():
                 with connection.cursor().copy(f"COPY {table} ({columns}) FROM STDIN") as copy:
                     for row in self.rows.pop(table):

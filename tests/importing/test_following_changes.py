@@ -17,8 +17,9 @@ from tests.rigs.web import raw
 SMALL_STEPS = """
 import sys
 if "move" in sys.orig_argv:
-    from cairn.importing.synapse import database, following
-    database.ROWS_PER_PAGE = following.CHANGES_PER_STEP = 5
+    from cairn.importing.synapse import catching_up, database, steps
+    database.ROWS_PER_PAGE = catching_up.CHANGES_PER_SCAN = catching_up.WINDOW_EVENTS = 5
+    steps.STEP_S = 0
 """
 
 

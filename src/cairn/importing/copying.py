@@ -1,8 +1,7 @@
 """The order of a copy, and its cursors."""
 
-import math
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import AsyncExitStack, aclosing
+from contextlib import aclosing
 from functools import partial
 
 from cairn.importing.progress import ImportProgress
@@ -15,17 +14,26 @@ from cairn.importing.synapse.accounts import (
     MEMBERSHIP_PART,
     RENAMING_PART,
 )
+from cairn.importing.synapse.catching_up import (
+    catch_up,
+    copy_changes,
+    copy_events,
+    tidy_queue,
+    with_all_events,
+    with_all_memberships,
+)
 from cairn.importing.synapse.comparing import Comparison
 from cairn.importing.synapse.config import SynapseConfig
 from cairn.importing.synapse.copier import Copier, CopyPart
-from cairn.importing.synapse.following import copy_changes, follow_rooms
+from cairn.importing.synapse.following import index_positions
 from cairn.importing.synapse.history import WHOLE_STREAM, plan_history
 from cairn.importing.synapse.losses import MEASURED, damaged_rooms
 from cairn.importing.synapse.media import MEDIA_PARTS
-from cairn.importing.synapse.peers import DELIVERY_PART, QUEUE_PARTS, SERVER_KEY_PART
+from cairn.importing.synapse.peers import QUEUE_PARTS, SERVER_KEY_PART
 from cairn.importing.synapse.push import PUSHER_PART, start_pushers
 from cairn.importing.synapse.reserved_names import RESERVED_PARTS
-from cairn.importing.synapse.rooms import DIRECTORY_PARTS, copy_persisters, room_part
+from cairn.importing.synapse.rooms import DIRECTORY_PARTS, ROOM_PART, backfill_part, copy_persisters
+from cairn.importing.synapse.steps import Opening, in_light_groups, in_steps
 
 
 def follow_settings(config: SynapseConfig, progress: ImportProgress) -> None:
@@ -42,18 +50,25 @@ async def copy_everything(
     """From wherever `progress` stands. Accounts go first, so that erasures precede all joins."""
     database, live = copier.database, progress.live
 
-    async def copy_parts(*parts: CopyPart, names_events: bool = False) -> None:
+    async def copy_parts(*parts: CopyPart, opening: Opening | None = None) -> None:
+        """A part that names events is read, from a running Synapse, in snapshots of `opening`."""
         for part in parts:
-            progress.stage = part.name
+            progress.stage, copy = part.name, partial(copier.copy_each, copy=part.copy)
             async for keys in _subjects(copier, part, progress.cursors.get(part.name, "")):
-                async with AsyncExitStack() as stack:
-                    if live and names_events:
-                        await stack.enter_async_context(database.snapshot())
-                        await follow_rooms(copier)
-                    await copier.copy_each(keys, part.copy)
+                if live and opening:
+                    await in_steps(await in_light_groups(database, keys), opening, copy)
+                else:
+                    await copy(keys)
                 progress.cursors[part.name] = keys[-1]
                 await save()
 
+    async def copy_queued_events() -> None:
+        progress.stage = "the latest events"
+        await tidy_queue(database)
+        await copy_events(copier)
+
+    if live:
+        await index_positions(database)
     if not progress.is_copied:
         await copy_parts(*ACCOUNT_PARTS)
         await copier.writer.await_posts()  # Accounts tell every shard of erasures.
@@ -65,13 +80,17 @@ async def copy_everything(
                 progress.stream = stream
                 progress.copied_events += count
                 await save()
-        await copy_parts(room_part(bounds[0]), names_events=True)
+        await copy_parts(backfill_part(bounds[0]))
+        if live:
+            await copy_queued_events()
+        await copy_parts(ROOM_PART, opening=partial(with_all_events, copier))
         await copier.writer.await_posts()  # Rooms tell of memberships and of avatars.
-        await copy_parts(MEMBERSHIP_PART, names_events=True)
+        await copy_parts(MEMBERSHIP_PART, opening=partial(with_all_memberships, copier))
         await copy_parts(*RESERVED_PARTS)
         await copy_parts(*DIRECTORY_PARTS, PUSHER_PART, SERVER_KEY_PART, *MEDIA_PARTS)
         await copy_parts(*QUEUE_PARTS, CLOSING_PART, RENAMING_PART, DEHYDRATED_PART)
     if live:
+        await copy_queued_events()
         progress.stage = "the latest changes"
         await catch_up(partial(copy_changes, copier))
     progress.stage, comparison = "whatever differs", Comparison(copier, bool(live))
@@ -80,13 +99,6 @@ async def copy_everything(
     progress.copied_events, progress.is_copied = progress.events, True
     await save()
     return comparison
-
-
-async def catch_up(copy_round: Callable[[], Awaitable[int]]) -> None:
-    """Until a round of changes is no smaller than the one before."""
-    before = math.inf
-    while 0 < (count := await copy_round()) < before:
-        before = count
 
 
 async def note_differences(
@@ -99,8 +111,6 @@ async def note_differences(
 
 async def copy_last_moments(copier: Copier) -> None:
     """What depends on where Synapse stops. Doing this again replaces it."""
-    async for origins in _subjects(copier, DELIVERY_PART, ""):
-        await copier.copy_each(origins, DELIVERY_PART.copy)
     await copy_persisters(copier)
     await copier.open_shards()
     await copier.writer.await_posts()

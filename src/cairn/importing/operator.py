@@ -18,6 +18,7 @@ from cairn.importing.copying import copy_everything, follow_settings, note_diffe
 from cairn.importing.cutover import cut_over, settle
 from cairn.importing.progress import ImportProgress, LiveStart, read_import, save_import
 from cairn.importing.route import release_writes, set_synapse_url
+from cairn.importing.synapse.catching_up import count_changes
 from cairn.importing.synapse.check import Findings, changing_blockers, check_source
 from cairn.importing.synapse.comparing import Comparison
 from cairn.importing.synapse.config import SynapseConfig
@@ -37,7 +38,7 @@ from cairn.importing.synapse.fence import (
     seal_stopped_synapse,
     seal_synapse,
 )
-from cairn.importing.synapse.following import count_changes, queue_expiries, watch_changes
+from cairn.importing.synapse.following import queue_expiries, watch_changes
 from cairn.importing.synapse.losses import (
     LOSS_NAMES,
     MEASURED,
@@ -169,6 +170,8 @@ class ImportOperator:
         async with self._takeover(progress, is_forced, fence_s, may_decide) as steps:
             if may_decide and not is_rehearsal:
                 await empty_expired(steps.copier)
+            if may_decide:
+                await steps.prepare()
             has_moved = await cut_over(steps, is_rehearsal)
         pause_s = monotonic_s() - steps.held_at
         if not (has_moved or (is_rehearsal and monotonic_s() < steps.fenced_at + fence_s)):

@@ -12,11 +12,12 @@ from cairn.federation.own_keys import new_rotation
 from cairn.importing import copying, route
 from cairn.importing.progress import ImportProgress
 from cairn.importing.shard.ending import end_import
+from cairn.importing.synapse.catching_up import catch_up, copy_events
 from cairn.importing.synapse.comparing import Comparison
 from cairn.importing.synapse.copier import Copier
 from cairn.importing.synapse.debts import DebtCopy
+from cairn.importing.synapse.deliveries import DeliveryCopy
 from cairn.importing.synapse.fence import Fence, is_decided
-from cairn.importing.synapse.following import follow_rooms
 from cairn.importing.writer import patiently
 from cairn.move import custody
 from cairn.move.cutover import Handover, Swap
@@ -46,6 +47,7 @@ class Takeover:
         self._fence = fence
         self._review = review
         self._debts = DebtCopy(copier, progress.owed_from)
+        self._deliveries = DeliveryCopy(copier)
         self._is_forced = is_forced
 
     async def is_decided(self) -> bool:
@@ -53,10 +55,22 @@ class Takeover:
 
     async def catch_up(self) -> None:
         if self._progress.live:
-            async with self.copier.database.snapshot():
-                await follow_rooms(self.copier)
-                await self._debts.copy()
-            await copying.catch_up(self._comparison.compare_changes)
+            await self._copy_peers()
+            await catch_up(self._comparison.compare_changes)
+
+    async def prepare(self) -> None:
+        """All that takes longer on a larger server, before any write waits."""
+        if self._progress.live:
+            await self.copier.rosters.keep_large_rooms()
+            await self._copy_peers()
+
+    async def _copy_peers(self) -> None:
+        """No trigger follows these, as they change with nearly every event."""
+        owed = await self._debts.read()
+        if self._progress.live:
+            await copy_events(self.copier)
+        await self._debts.write(owed)
+        await self._deliveries.copy()
 
     async def hold_writes(self) -> None:
         self.held_at = monotonic_s()
@@ -76,7 +90,7 @@ class Takeover:
     async def copy_last_changes(self) -> None:
         if self._progress.live:
             await self._comparison.compare_changes()
-        await self._debts.copy()
+        await self._copy_peers()
         await copying.copy_last_moments(self.copier)
         await self._review()
 

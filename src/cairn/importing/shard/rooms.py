@@ -293,9 +293,17 @@ def clear_reports(shard: Shard, index: int) -> None:
 @operation("importing.set_debts")
 def set_debts(shard: Shard, room_id: str, first_missed: dict[str, list[str]]) -> None:
     """Each server is owed our events from the earliest of its event IDs on. No other is owed."""
-    for key, _ in list(DEBTS.under(shard, room_id)):
-        if (server := parts_of(key, str)[0]) not in first_missed:
-            _forget_debt(shard, room_id, server)
+    owed = (parts_of(key, str)[0] for key, _ in DEBTS.under(shard, room_id))
+    change_debts(shard, room_id, first_missed, [each for each in owed if each not in first_missed])
+
+
+@operation("importing.change_debts")
+def change_debts(
+    shard: Shard, room_id: str, first_missed: dict[str, list[str]], paid: list[str]
+) -> None:
+    """Like `set_debts`, but a server that neither argument names keeps its debt."""
+    for server in paid:
+        _forget_debt(shard, room_id, server)
     if room := open_room(shard, room_id):
         for server, event_ids in first_missed.items():
             numbers = [record.number for record in map(room.events.find, event_ids) if record]

@@ -5,19 +5,20 @@ difference is only a matter of time.
 """
 
 from collections import defaultdict
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import nullcontext
+from functools import partial
 from typing import NamedTuple
 
 from xxhash import xxh3_64_hexdigest
 
 from cairn.cluster.shard.operations import shard_of
 from cairn.importing.shard.inventory import Kind, Tally, take_inventory
+from cairn.importing.synapse.catching_up import copy_changes, with_all_changes
 from cairn.importing.synapse.copier import Copier
-from cairn.importing.synapse.following import copy_changes
 from cairn.importing.synapse.inventory import FAMILIES, Family, Inventory
 from cairn.importing.synapse.losses import Loss, missing_files, uncopied_data
 from cairn.importing.synapse.media import shard_of_upload
+from cairn.importing.synapse.steps import Opening, in_groups, in_light_groups, in_steps
 from cairn.importing.synapse.stored_json import clean_json
 from cairn.importing.writer import several_at_once
 from cairn.protocol.versions import ROOM_VERSIONS
@@ -34,6 +35,7 @@ class Comparison:
     def __init__(self, copier: Copier, is_live: bool) -> None:
         self._copier = copier
         self._is_live = is_live
+        self._caught_up: Opening = partial(with_all_changes, copier) if is_live else nullcontext
         self._differences: dict[tuple[str, Kind], _Difference] = {}
         self._values = {
             "expires": copier.config.accounts_expire,
@@ -43,21 +45,26 @@ class Comparison:
         }
 
     async def compare_all(self) -> None:
+        database = self._copier.database
         for family in FAMILIES:
-            async for rows in self._copier.database.pages(family.subjects, **self._values):
-                async with self._caught_up():
-                    await self._reconcile(family, family.inventories, [key for (key,) in rows])
+            reconcile = partial(self._reconcile, family, family.inventories)
+            async for rows in database.pages(family.subjects, **self._values):
+                groups = await in_light_groups(database, [key for (key,) in rows])
+                await in_steps(groups, self._caught_up, reconcile)
         await self.compare_changes()
 
     async def compare_changes(self) -> int:
         """Copy all that were committed before the call, and compare. Gives their number."""
-        async with self._caught_up() as count:
-            changed = self._copier.changed
-            for family in FAMILIES:
-                for each in family.inventories:
-                    if subjects := {key for part in each.followed for key in changed[part]}:
-                        await self._reconcile(family, [each], list(subjects))
-            changed.clear()
+        count = await copy_changes(self._copier) if self._is_live else 0
+        changed = self._copier.changed
+        work = [
+            partial(self._reconcile, family, [each], group)
+            for family in FAMILIES
+            for each in family.inventories
+            for group in in_groups(list({key for part in each.followed for key in changed[part]}))
+        ]
+        changed.clear()
+        await in_steps(work, self._caught_up, lambda reconcile: reconcile())
         return count
 
     def losses(self) -> list[Loss]:
@@ -74,14 +81,6 @@ class Comparison:
         )
         digest = xxh3_64_hexdigest(repr(lost).encode())
         return missing_files(len(files), files) + uncopied_data(others, digest)
-
-    @asynccontextmanager
-    async def _caught_up(self) -> AsyncIterator[int]:
-        if self._is_live:
-            async with self._copier.database.snapshot():
-                yield await copy_changes(self._copier)
-        else:
-            yield 0
 
     async def _reconcile(
         self, family: Family, inventories: list[Inventory], subjects: list[str]

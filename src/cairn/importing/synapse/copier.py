@@ -8,6 +8,7 @@ from cairn.cluster.deployment.home import SetupError
 from cairn.importing.shard.phase import begin_import
 from cairn.importing.synapse.config import SynapseConfig
 from cairn.importing.synapse.database import Database
+from cairn.importing.synapse.rosters import Rosters
 from cairn.importing.writer import Writer, several_at_once
 from cairn.protocol.errors import MatrixError
 
@@ -21,7 +22,13 @@ class Copier:
     writer: Writer
     changed: defaultdict[str, set[str]] = field(default_factory=lambda: defaultdict(set))
     """By part of `following`: the subjects whose changes were copied, and not yet compared."""
+    followed: int = 0
+    """How many queued changes this run has copied."""
+    rosters: Rosters = field(init=False)
     _passed: int | None = None
+
+    def __post_init__(self) -> None:
+        self.rosters = Rosters(self.database)
 
     async def open_shards(self) -> None:
         """To this run, and to no earlier one.

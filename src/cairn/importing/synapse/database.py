@@ -16,6 +16,7 @@ from cairn.runtime.tasks import Tasks
 
 APPLICATION = "cairn move"
 ROWS_PER_PAGE = 1000
+POSITIONS_PER_SCAN = 1_000_000
 CONNECT_TIMEOUT_S = 10
 NOTIFICATION_PATIENCE_S = 5
 SILENCE_S = 30
@@ -45,6 +46,12 @@ def server_in(column: str) -> str:
 def among(column: str) -> str:
     """SQL for whether a column's text is in the list `only`, for which None means any."""
     return f"(%(only)s::text[] IS NULL OR {column} = ANY(%(only)s::text[]))"
+
+
+def stretches(after: int, through: int) -> list[tuple[int, int]]:
+    """Of the stream. A statement is a snapshot too, so none may scan all events."""
+    starts = range(after, through, POSITIONS_PER_SCAN)
+    return [(start, min(start + POSITIONS_PER_SCAN, through)) for start in starts]
 
 
 class Database:

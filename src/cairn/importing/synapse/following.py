@@ -1,23 +1,14 @@
-"""Following a running Synapse. Triggers queue the keys of changed rows, which are read afresh.
+"""Following a running Synapse. Triggers queue the keys of changed rows, which are read afresh."""
 
-A change leaves the queue in the transaction whose snapshot it was copied from, and that commits
-after the shards have. So a crash only repeats work.
-"""
-
-from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 from cairn.importing.synapse import accounts, media, peers, push, rooms
 from cairn.importing.synapse.copier import Copier
-from cairn.importing.synapse.database import Database, SqlRow
+from cairn.importing.synapse.database import Database
 from cairn.importing.synapse.fence import CHANGES_TABLE, add_trigger, alter
-from cairn.importing.synapse.history import WHOLE_STREAM, HistoryCopy, HistoryPlan
 from cairn.importing.synapse.reserved_names import reserve_name
-from cairn.importing.synapse.states import PARTIAL_JOINS
 from cairn.importing.synapse.tables import HELD_TABLES
-
-CHANGES_PER_STEP = 5000
 
 CopyChanged = Callable[[Copier, str, list[str]], Awaitable[None]]
 """Takes a subject's key, and the items of it that changed. The subject may be gone."""
@@ -49,14 +40,19 @@ def _changing(columns: str) -> str:
     return f"INSERT OR DELETE OR UPDATE OF {columns}"
 
 
-_ERASURES = Followed("erasures", _whole(accounts.copy_identity), _each("erased_users"))
+async def _copy_erasure(copier: Copier, user_id: str) -> None:
+    await accounts.copy_identity(copier, user_id)
+    await copier.writer.await_posts()  # It hides nothing from those who join before shards know.
+
+
+ERASURES = Followed("erasures", _whole(_copy_erasure), _each("erased_users"))
 _PLACING = "INSERT OR UPDATE OF outlier"
-_EVENTS = "events"
+EVENTS = "events"
 _EVENT_WATCHES = [
     Watch("events", "room_id", "stream_ordering", _PLACING, "stream_ordering > 0 AND NOT outlier"),
     Watch("current_state_delta_stream", "room_id", "stream_id", "INSERT"),
 ]
-_LATE_EVENTS = Followed(
+LATE_EVENTS = Followed(
     "late events",
     rooms.copy_late_events,
     [
@@ -64,7 +60,7 @@ _LATE_EVENTS = Followed(
         Watch("events", "room_id", "event_id", "UPDATE OF outlier", "NOT outlier"),
     ],
 )
-_OF_ROOMS = [
+OF_ROOMS = [
     Followed(
         "state",
         rooms.copy_state_keys,
@@ -93,7 +89,7 @@ _OF_ROOMS = [
         [Watch("event_txn_id_device_id", "room_id", "event_id", "INSERT")],
     ),
 ]
-_MEMBERSHIPS = Followed(
+MEMBERSHIPS = Followed(
     "memberships",
     accounts.copy_memberships_in,
     [
@@ -101,7 +97,7 @@ _MEMBERSHIPS = Followed(
         Watch("room_memberships", "room_id", "user_id", "UPDATE OF forgotten"),
     ],
 )
-_OTHERS = [
+OTHERS = [
     Followed(
         "accounts",
         _whole(accounts.copy_user),
@@ -228,24 +224,12 @@ _OTHERS = [
         ],
     ),
 ]
-WATCHES = {_EVENTS: _EVENT_WATCHES} | {
-    each.name: each.watches
-    for each in (_ERASURES, _LATE_EVENTS, *_OF_ROOMS, _MEMBERSHIPS, *_OTHERS)
+WATCHES = {EVENTS: _EVENT_WATCHES} | {
+    each.name: each.watches for each in (ERASURES, LATE_EVENTS, *OF_ROOMS, MEMBERSHIPS, *OTHERS)
 }
 
-# Synapse rewrites a room's states and verdicts when a partial join completes. Till then it waits.
-_DUE = f"{CHANGES_TABLE} WHERE part = %(part)s AND key NOT IN ({PARTIAL_JOINS})"
-_TAKE = f"""DELETE FROM {CHANGES_TABLE}
-WHERE ctid = ANY(ARRAY(SELECT ctid FROM {_DUE} LIMIT %(limit)s)) RETURNING key, item"""
-_OFFERED = "offered late events"
-_CHILDREN_FIRST = f"""WITH rooms AS (
-    SELECT key, max((SELECT topological_ordering FROM events WHERE event_id = item)) deepest
-    FROM {_DUE} GROUP BY 1)
-SELECT key, item FROM rooms JOIN {CHANGES_TABLE} USING (key) JOIN events ON event_id = item
-WHERE part IN (%(part)s, '{_OFFERED}') AND topological_ordering <= deepest
-ORDER BY key, topological_ordering DESC"""
-_MARK_OFFERED = f"""UPDATE {CHANGES_TABLE} SET part = '{_OFFERED}'
-WHERE ctid = ANY(ARRAY(SELECT ctid FROM {_DUE}))"""
+_BY_POSITION = f"{CHANGES_TABLE}_by_position"
+_POSITION_INDEX = f"{_BY_POSITION} ON {CHANGES_TABLE} ((item::bigint)) WHERE part = '{EVENTS}'"
 _REFUSAL = "RAISE 'Nothing can be purged while cairn move copies this database';"
 _EXPIRED = f"""INSERT INTO {CHANGES_TABLE}
 SELECT part, user_id, '' FROM account_validity, unnest(ARRAY['accounts', 'pushers']) part
@@ -259,7 +243,8 @@ async def watch_changes(database: Database) -> None:
     await alter(
         database,
         f"""CREATE TABLE {CHANGES_TABLE} (part text, key text, item text);
-        CREATE INDEX ON {CHANGES_TABLE} (part); GRANT INSERT ON {CHANGES_TABLE} TO PUBLIC""",
+        CREATE INDEX ON {CHANGES_TABLE} (part); CREATE INDEX {_POSITION_INDEX};
+        GRANT INSERT ON {CHANGES_TABLE} TO PUBLIC""",
     )
     refusal = f"IF TG_OP = 'DELETE' OR NEW.outlier > OLD.outlier THEN {_REFUSAL} END IF;"
     purging = "AFTER DELETE OR UPDATE OF outlier ON events FOR EACH ROW"
@@ -278,80 +263,18 @@ async def watch_changes(database: Database) -> None:
         await add_trigger(database, "no_truncate", f"BEFORE TRUNCATE ON {table}", _REFUSAL)
 
 
+async def index_positions(database: Database) -> None:
+    """Release 0.7.0 made the queue without this index. Synapse can write while it is built."""
+    query = "SELECT indisvalid FROM pg_index WHERE indexrelid = to_regclass(%(name)s)"
+    if await database.value(query, name=_BY_POSITION):
+        return
+    await database.rows("SET default_transaction_read_only = off")
+    await database.rows(f"DROP INDEX CONCURRENTLY IF EXISTS {_BY_POSITION}")  # Left by a crash.
+    await database.rows(f"CREATE INDEX CONCURRENTLY {_POSITION_INDEX}")
+    await database.rows("SET default_transaction_read_only = on")
+
+
 async def queue_expiries(database: Database, since_ms: int, now_ms: int) -> None:
     """Accounts and refresh tokens end with no write for a trigger to see."""
     async with database.writing():
         await database.rows(_EXPIRED, since=since_ms, now=now_ms)
-
-
-async def count_changes(database: Database) -> int:
-    query = f"SELECT count(*) FROM {CHANGES_TABLE} WHERE part <> '{_OFFERED}'"
-    return int(await database.value(query))
-
-
-async def copy_changes(copier: Copier) -> int:
-    """At least all that were committed before the call. Gives their number."""
-    async with copier.database.snapshot():
-        total = await follow_rooms(copier)
-    for part in _OTHERS:
-        count = CHANGES_PER_STEP
-        while count == CHANGES_PER_STEP:
-            async with copier.database.snapshot():
-                total += (count := await _copy_some(copier, part))
-    if total > CHANGES_PER_STEP and not copier.database.is_in_snapshot:
-        # Or the next round would pass over all the deleted rows.
-        await copier.database.rows(f"VACUUM (TRUNCATE false, SKIP_LOCKED) {CHANGES_TABLE}")
-    return total
-
-
-async def follow_rooms(copier: Copier) -> int:
-    """In the caller's snapshot, so that no receipt or state names an event that is not copied."""
-    database, history = copier.database, HistoryCopy(copier, HistoryPlan(*WHOLE_STREAM))
-    total = await _copy_all(copier, _ERASURES)
-    await copier.writer.await_posts()  # An erasure hides nothing from those who joined before it.
-    waiting = set(await database.column(PARTIAL_JOINS))
-    query = f"SELECT DISTINCT item::bigint FROM {_DUE} ORDER BY 1"
-    async for rows in database.pages(query, part=_EVENTS):
-        await history.copy_positions([position for (position,) in rows], waiting)
-        total += len(rows)
-    await database.rows(f"DELETE FROM {_DUE}", part=_EVENTS)
-    total += await _copy_late_events(copier)
-    for part in _OF_ROOMS:
-        total += await _copy_all(copier, part)
-    await copier.writer.await_posts()  # Rooms tell accounts of memberships.
-    return total + await _copy_all(copier, _MEMBERSHIPS)
-
-
-async def _copy_late_events(copier: Copier) -> int:
-    """A room places one only after its child, but Synapse stores each backfill oldest first.
-
-    So they stay in the queue, and are offered again with any deeper one.
-    """
-    total = 0
-    async for rows in copier.database.pages(_CHILDREN_FIRST, part=_LATE_EVENTS.name):
-        total += await _copy_rows(copier, _LATE_EVENTS, rows)
-    await copier.database.rows(_MARK_OFFERED, part=_LATE_EVENTS.name)
-    return total
-
-
-async def _copy_all(copier: Copier, part: Followed) -> int:
-    total = 0
-    while count := await _copy_some(copier, part):
-        total += count
-    return total
-
-
-async def _copy_some(copier: Copier, part: Followed) -> int:
-    rows = await copier.database.rows(_TAKE, part=part.name, limit=CHANGES_PER_STEP)
-    return await _copy_rows(copier, part, rows)
-
-
-async def _copy_rows(copier: Copier, part: Followed, rows: list[SqlRow]) -> int:
-    changed = defaultdict[str, set[str]](set)
-    for key, item in rows:
-        changed[key].add(item)
-    if changed:
-        await copier.open_shards()
-        copier.changed[part.name].update(changed)
-        await copier.copy_each(changed, lambda _, key: part.copy(copier, key, sorted(changed[key])))
-    return len(rows)

@@ -7,15 +7,15 @@ history arrive as it once did, so it compacts the oldest.
 import asyncio
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Container
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import pairwise
 from typing import NamedTuple
 
 from cairn.cluster.deployment.home import SetupError
 from cairn.importing.shard.model import Debt, Delta, Placement, Step
 from cairn.importing.synapse.copier import Copier
+from cairn.importing.synapse.database import stretches
 from cairn.importing.synapse.debts import DebtCopy
 from cairn.importing.synapse.events import SourceEvent, read_events, read_versions
 from cairn.importing.synapse.room_feed import RoomFeed
@@ -77,12 +77,17 @@ async def plan_history(copier: Copier, first: int, last: int, owed_from: int) ->
         last=last,
     ):
         raise SetupError(f"Synapse is still joining {joining}. Run this command again.")
-    depths = await copier.database.rows(
-        """SELECT room_id, max(topological_ordering) FROM events
-        WHERE stream_ordering < 0 AND NOT outlier GROUP BY 1"""
-    )
-    debts = await DebtCopy(copier, owed_from).steps()
-    return HistoryPlan(first, last, {row[0]: row[1] for row in depths}, debts)
+    depths: dict[str, int] = {}
+    lowest = await copier.database.value("SELECT min(stream_ordering) FROM events")
+    for after, through in stretches((lowest or 0) - 1, -1):
+        for room_id, depth in await copier.database.rows(
+            """SELECT room_id, max(topological_ordering) FROM events WHERE NOT outlier
+            AND stream_ordering > %(after)s AND stream_ordering <= %(through)s GROUP BY 1""",
+            after=after,
+            through=through,
+        ):
+            depths[room_id] = max(int(depth), depths.get(room_id, -END_OF_STREAM))
+    return HistoryPlan(first, last, depths, await DebtCopy(copier, owed_from).steps())
 
 
 class HistoryCopy:
@@ -105,14 +110,14 @@ class HistoryCopy:
             done, window = window, await reading
             yield done.through, sum(len(room.events) for room in done.rooms.values())
 
-    async def copy_positions(self, positions: list[int], but_rooms: set[str]) -> None:
-        """These rising positions, for a copy that follows. Rooms pass over what they have had."""
-        after = positions[0] - 1
-        for position, following in pairwise([*positions, END_OF_STREAM]):
-            if following > after + WINDOW_EVENTS:
-                window = await self._read_between(after, position, now_ms())
-                await several_at_once(window.rooms.keys() - but_rooms, partial(self._write, window))
-                after = following - 1
+    async def read_between(self, after: int, through: int) -> _Window:
+        """For a copy that follows."""
+        return await self._read_between(after, through, now_ms())
+
+    async def write(self, window: _Window, only: Container[str]) -> None:
+        """These rooms' parts of it. A room passes over what it has had."""
+        room_ids = [each for each in window.rooms if each in only]
+        await several_at_once(room_ids, partial(self._write, window))
 
     async def _read(self, after: int) -> _Window | None:
         if after >= self._plan.last:

@@ -6,38 +6,24 @@ from contextlib import suppress
 from cairn.federation.key_store import Keys, PublicKey, merge_keys, read_keys, store_keys
 from cairn.federation.receive.front.large_transactions import TO_DEVICE_EDU
 from cairn.federation.send.shard.absences import write_off
-from cairn.federation.transactions import MAX_EDUS
-from cairn.importing.shard.accounts import copy_deliveries, owe_device_update
+from cairn.importing.shard.accounts import owe_device_update
 from cairn.importing.shard.rooms import copy_staged_events
 from cairn.importing.synapse.copier import Copier, CopyPart
-from cairn.importing.synapse.database import among, server_in
+from cairn.importing.synapse.database import among
 from cairn.importing.synapse.stored_json import read_json
 from cairn.protocol.canonical import decode_object, encode_canonical
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.hashes import without_uncovered
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.outbox.outbound_rows import DurableEdu
-from cairn.services.accounts.to_device import delivery_name
-
-LAST_MOMENTS_MS = 600_000
-"""Before the stop. Synapse may not have answered a transaction that it began to handle in them."""
-LAST_MESSAGES = 10_000
-"""Such a transaction's to-device messages are looked for among so many."""
 
 _UNCONVERTED = """device_lists_changes_in_room c WHERE NOT converted_to_destinations
 AND (c.stream_id, c.room_id) > (
     SELECT stream_id, room_id FROM device_lists_changes_converted_stream_position)"""
 
 _DEVICE_UPDATES = f"""
-SELECT min(device_id), array_agg(DISTINCT destination) FROM (
-    SELECT device_id, destination FROM device_lists_outbound_pokes WHERE user_id = %(user)s
-    UNION SELECT device_id, {server_in("state_key")}
-    FROM (SELECT device_id, room_id FROM {_UNCONVERTED} AND user_id = %(user)s) changes
-    JOIN current_state_events USING (room_id) WHERE membership = 'join'
-) updates"""
-
-_LAST_RECEIVED = f"""device_federation_inbox
-WHERE received_ts > (SELECT max(received_ts) FROM device_federation_inbox) - {LAST_MOMENTS_MS}"""
+SELECT device_id, destination, NULL FROM device_lists_outbound_pokes WHERE user_id = %(user)s
+UNION SELECT device_id, NULL, room_id FROM {_UNCONVERTED} AND user_id = %(user)s"""
 
 
 async def copy_server_keys(copier: Copier, server: str) -> None:
@@ -80,25 +66,15 @@ def _to_device_edu(server: str, text: str) -> DurableEdu:
 
 
 async def copy_device_updates(copier: Copier, user_id: str) -> None:
-    [(device_id, servers)] = await copier.database.rows(_DEVICE_UPDATES, user=user_id)
-    if server_of(user_id) == copier.config.server_name:
-        call = servers and copier.writer.deferred(owe_device_update, user_id, device_id, servers)
-        await copier.writer.defer(owe_device_update.name, user_id, {"": call or b""})
-
-
-async def _copy_deliveries(copier: Copier, origin: str) -> None:
-    """Synapse does not note whom a message was for. One that may come again is still waiting."""
-    message_ids = await copier.database.column(
-        f"""SELECT message_id FROM {_LAST_RECEIVED} AND origin = %(origin)s
-        ORDER BY received_ts DESC LIMIT {MAX_EDUS}""",
-        origin=origin,
-    )
-    query = f"""SELECT DISTINCT user_id FROM (
-        SELECT * FROM device_inbox ORDER BY stream_id DESC LIMIT {LAST_MESSAGES}
-    ) newest WHERE strpos(message_json, %(end)s) > 0"""
-    for user_id in await copier.database.column(query, end=f':{origin}"'):
-        names = [delivery_name(origin, message_id, user_id) for message_id in message_ids]
-        await copier.writer.write(copy_deliveries, user_id, origin, names)
+    if server_of(user_id) != copier.config.server_name:
+        return
+    rows, servers, call = await copier.database.rows(_DEVICE_UPDATES, user=user_id), set[str](), b""
+    for server, room_id in {row[1:] for row in rows}:
+        servers.update(await copier.rosters.servers(room_id) if room_id else [server])
+    if servers:
+        device_id = min(row[0] for row in rows)
+        call = copier.writer.deferred(owe_device_update, user_id, device_id, sorted(servers))
+    await copier.writer.defer(owe_device_update.name, user_id, {"": call})
 
 
 async def copy_staging(copier: Copier, room_id: str, event_ids: list[str] | None = None) -> None:
@@ -136,7 +112,4 @@ QUEUE_PARTS = (
         "SELECT room_id FROM federation_inbound_events_staging",
         copy_staging,
     ),
-)
-DELIVERY_PART = CopyPart(
-    "last deliveries", f"SELECT origin FROM {_LAST_RECEIVED}", _copy_deliveries
 )

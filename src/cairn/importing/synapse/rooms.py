@@ -69,7 +69,8 @@ SELECT * FROM (
 ) newest ORDER BY 7, 1, 2"""
 
 
-async def _finish_room(first_stream: int, copier: Copier, room_id: str) -> None:
+async def _copy_backfilled(first_stream: int, copier: Copier, room_id: str) -> None:
+    """What is deeper than all of the room's live events, and so was not copied among them."""
     database = copier.database
     query = "SELECT max(topological_ordering) FROM events WHERE room_id = %(room)s"
     deepest = await database.value(query, room=room_id)
@@ -77,9 +78,12 @@ async def _finish_room(first_stream: int, copier: Copier, room_id: str) -> None:
         return
     feed = RoomFeed(copier, room_id, versions[room_id])
     await feed.send_with_history([], {}, 0, deepest, first_stream)
-    if not await feed_of(copier, room_id):
+
+
+async def _finish_room(copier: Copier, room_id: str) -> None:
+    if not (feed := await feed_of(copier, room_id)):
         return
-    if room_id not in await database.column(PARTIAL_JOINS):
+    if room_id not in await copier.database.column(PARTIAL_JOINS):
         await _match_current_state(copier, feed)
         await copy_extremities(copier, room_id)
     await _copy_redactions(copier, "e.room_id = %(it)s", room_id)
@@ -272,10 +276,12 @@ async def copy_reports(copier: Copier, _: str) -> None:
         await copier.writer.write(adopt_reports, REPORTS_SHARD, batch)
 
 
-def room_part(first_stream: int) -> CopyPart:
-    return CopyPart("rooms", "SELECT room_id FROM rooms", partial(_finish_room, first_stream))
+def backfill_part(first_stream: int) -> CopyPart:
+    copy = partial(_copy_backfilled, first_stream)
+    return CopyPart("fetched history", "SELECT room_id FROM rooms", copy)
 
 
+ROOM_PART = CopyPart("rooms", "SELECT room_id FROM rooms", _finish_room)
 DIRECTORY_PARTS = (
     CopyPart("aliases", "SELECT room_alias FROM room_aliases", copy_alias),
     CopyPart("published rooms", "SELECT room_id FROM rooms WHERE is_public", copy_listing),
