@@ -10,6 +10,7 @@ import psycopg
 from sim.matrix.events import Event
 from sim.matrix.signing import Signer
 
+EVENTS_PER_WRITE = 20_000
 MEMBER, DAY_MS = "m.room.member", 86_400_000
 _COLUMNS = {
     "events": "stream_ordering, event_id, room_id, type, state_key, sender, depth, "
@@ -47,7 +48,7 @@ class GeneratedHistory:
         self.rooms = [GeneratedRoom(synapse, room_id) for room_id in room_ids]
         self.rows = {table: [] for table in _COLUMNS}
         [(self.stream,)] = synapse.sql("SELECT max(stream_ordering) FROM events")
-        [(self.group,)] = synapse.sql("SELECT max(id) FROM state_groups")
+        [(self.group,)] = synapse.sql("SELECT last_value FROM state_group_id_seq")
 
     def add(self, count, body_bytes, days=60, join_every=8):
         """Spread over the last days, and most in the first room. The bodies do not compress."""
@@ -64,6 +65,8 @@ class GeneratedHistory:
                 content, sender = {"msgtype": "m.text", "body": body}, room.members[-1]
                 self._add_event(room, sender, "m.room.message", content, None, time_ms)
                 room.messages.append(room.tip)
+            if number % EVENTS_PER_WRITE == EVENTS_PER_WRITE - 1:
+                self._store()
         self._store()
         return self
 
@@ -108,8 +111,9 @@ class GeneratedHistory:
             connection.execute(query, [[room.id for room in self.rooms]])
             for table, columns in _COLUMNS.items():
                 with connection.cursor().copy(f"COPY {table} ({columns}) FROM STDIN") as copy:
-                    for row in self.rows.pop(table):
+                    for row in self.rows[table]:
                         copy.write_row(row)
+                self.rows[table].clear()
             connection.execute(
                 f"""SELECT setval('events_stream_seq', {self.stream}),
                     setval('state_group_id_seq', {self.group});

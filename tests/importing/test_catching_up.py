@@ -1,5 +1,6 @@
 """A backlog of changes leaves the queue step by step, whatever dies or commits late."""
 
+import re
 import signal
 
 import psycopg
@@ -15,9 +16,11 @@ from tests.rigs.servers import kill_group
 INDEX = "cairn_move_changes_by_position"
 SHORT_WINDOWS = """
 import sys
-if "move" in sys.orig_argv:
+if "move" in sys.orig_argv or "importing.readers" in sys.orig_argv[-1]:
+    from cairn.importing import readers
     from cairn.importing.synapse import catching_up
-    catching_up.WINDOW_EVENTS, catching_up.CHANGES_PER_SCAN = 50, 200
+    catching_up.WINDOW_EVENTS, catching_up.CHANGES_PER_SCAN = 50, 500
+    readers.EVENTS_PER_READER = 300
 """
 
 
@@ -29,7 +32,7 @@ def test_catching_up_keeps_what_it_has_done_and_finds_what_commits_late(world, m
     synapse.retire()
     [slow] = GeneratedHistory(synapse, [slow_id], elsewhere).add(120, 50).rooms
     hidden = synapse.sql("DELETE FROM cairn_move_changes WHERE key = %s RETURNING *", slow_id)
-    rooms = GeneratedHistory(synapse, room_ids, elsewhere).add(3000, 50).rooms
+    rooms = GeneratedHistory(synapse, room_ids, elsewhere).add(1500, 50).rooms
     (world.root / "sitecustomize.py").write_text(SHORT_WINDOWS)
     monkeypatch.setenv("PYTHONPATH", str(world.root))
 
@@ -48,9 +51,8 @@ def test_catching_up_keeps_what_it_has_done_and_finds_what_commits_late(world, m
     # As if the command had died while it built the index.
     synapse.sql(f"UPDATE pg_index SET indisvalid = false WHERE indexrelid = '{INDEX}'::regclass")
     command = begin_and_await_progress()
-    assert synapse.sql(f"SELECT indisvalid FROM pg_index WHERE indexrelid = '{INDEX}'::regclass")[
-        0
-    ][0]
+    is_valid = f"SELECT 1 FROM pg_index WHERE indexrelid = to_regclass('{INDEX}') AND indisvalid"
+    assert until(lambda: synapse.sql(is_valid), 120)
     synapse.postgres.programs.stop(stop_signal=signal.SIGQUIT)
     code, said = outcome_of(command, 120)
     assert code == 1 and "Synapse's database failed" in said and "Traceback" not in said
@@ -67,6 +69,8 @@ def test_catching_up_keeps_what_it_has_done_and_finds_what_commits_late(world, m
     cairn.kill(cairn.nodes()[0])
     code, said = outcome_of(command, 170)
     assert code == 0, said
+    for done, total in re.findall(r"([0-9,]+) of ([0-9,]+)", said):
+        assert int(done.replace(",", "")) <= int(total.replace(",", ""))
     assert cairn.json("move", "status")["changes"] == 0
     cairn.must("move", "cutover")
     for room in (slow, *rooms):

@@ -87,6 +87,7 @@ def test_the_copy_resumes_after_its_command_its_nodes_or_postgres_are_killed(wor
         return command
 
     command = begin_and_await_progress()
+    assert until(lambda: "a second, this stage has about" in cairn.must("move", "status"), 60)
     assert "Another cairn move" in cairn.attempt(*start)[1]
     kill_group(command)
     assert until(lambda: "not finished" in cairn.attempt("move", "cutover")[1])

@@ -4,7 +4,11 @@ import pytest
 
 from cairn.cluster.deployment.home import SetupError
 from cairn.importing.synapse.config import read_config
-from cairn.importing.synapse.settings import matching_settings
+from cairn.importing.synapse.settings import (
+    matching_settings,
+    settings_left_behind,
+    settings_to_carry,
+)
 from cairn.node.settings_file import load_settings
 
 KEY, OLDER_KEY = f"ed25519 a_new {'A' * 43}", f"ed25519 a_old {'B' * 42}A"
@@ -78,6 +82,46 @@ def test_cairn_takes_the_settings_that_are_printed(file, email, wanted):
         "\n".join(matching_settings(read_config([file])))
     )
     assert load_settings(ours, ())["email"].items() >= wanted.items()
+
+
+@pytest.mark.parametrize(
+    ("theirs", "ours"),
+    [
+        ("enable_registration: true", {"registration": {"open": True}}),
+        ("enable_registration: true\nregistration_requires_token: true", {}),
+        ("enable_registration: true\nenable_registration_captcha: true", {}),
+        ("enable_registration: 'false'", {}),
+        ("serve_server_wellknown: true", {"federation": {"delegate_to": "example.org:443"}}),
+        (
+            "serve_server_wellknown: true\npublic_baseurl: https://m.example.org:8443/",
+            {
+                "federation": {"delegate_to": "m.example.org:8443"},
+                "client": {"base_url": "https://m.example.org:8443/"},
+            },
+        ),
+        ("trusted_key_servers: [{server_name: a.test}]", {"federation": {"notaries": ["a.test"]}}),
+        ("trusted_key_servers: []", {}),
+        ("use_presence: false", {"presence": {"enabled": False}}),
+        ("enable_authenticated_media: false", {"media": {"unauthenticated": True}}),
+    ],
+)
+def test_an_equivalent_lets_in_no_more_than_synapse_did(file, theirs, ours):
+    file.write_text(SETTINGS + theirs)
+    config = read_config([file])
+    (printed := file.with_name("cairn.toml")).write_text("\n".join(matching_settings(config)))
+    assert load_settings(printed, ()) == ours
+    assert settings_left_behind(config) == ["enable_registration_captcha"] * ("captcha" in theirs)
+
+
+def test_only_settings_that_matter_are_named_and_no_secret_is(file):
+    file.write_text(
+        f"{SETTINGS}turn_uris: ['turn:a']\nturn_shared_secret: hush\nrc_message: {{}}\n"
+        "redis: {enabled: true}\nbcrypt_rounds: 4\nunheard_of: 1\nblock_non_admin_invites: true"
+    )
+    config = read_config([file])
+    assert list(settings_to_carry(config)) == ["turn_uris, turn_shared_secret", "rc_message"]
+    assert settings_left_behind(config) == ["block_non_admin_invites", "unheard_of"]
+    assert "hush" not in repr((settings_to_carry(config), matching_settings(config)))
 
 
 @pytest.mark.parametrize(

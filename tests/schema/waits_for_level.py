@@ -3,6 +3,8 @@
 _LEVEL_8 = {
     # Each line is an entry's name in schema/current.txt, and the reason.
     "call importing.take_inventory": "Push rules are not asked for before level 8.",
+    "call importing.change_debts": "A room's debts are replaced whole before level 8.",
+    "value log import": "0.7.0 skips the rate and the time left, which are only shown.",
     "call move.exchange_keys": "No list is endorsed before level 8, and 0.7.0 skips that field.",
     "value log entitlement": "0.7.0 ignores charged, and then cuts less, as it used to.",
     "call move.introduce": "The same list.",

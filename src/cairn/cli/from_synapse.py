@@ -18,6 +18,7 @@ from cairn.cluster.deployment.home import Home, SetupError, write_whole
 from cairn.cluster.deployment.profiles import node_profile
 from cairn.cluster.deployment.reports import ask_every_node, gather_reports
 from cairn.cluster.settings import Settings
+from cairn.importing.gauge import describe_pace
 from cairn.importing.operator import ImportOperator, ImportStatus
 from cairn.importing.synapse.check import Findings
 from cairn.importing.synapse.config import SynapseConfig, read_config
@@ -146,7 +147,8 @@ def report(now: ImportStatus, as_json: bool) -> None:
         return
     unfinished = (
         f"The copy has come to {now.stage}, with {now.copied_events:,} of {now.events:,} events "
-        "done. If cairn move start has stopped, run it again."
+        f"done.{describe_pace(now.per_s, now.left_s)} "
+        "If cairn move start has stopped, run it again."
     )
     lines = [_SUMMARIES.get(now.phase, unfinished)]
     if now.changes is not None:
@@ -208,14 +210,11 @@ async def _shares(access: Access) -> dict[str, float]:
 def _describe_findings(found: Findings) -> list[str]:
     lines = []
     if found.accounts or found.events:
-        days = found.days_of_history
-        history = "all of its messages" if days is None else f"about {days:,} days of messages"
-        duration = format_timespan(max(60, round(found.hours * 60) * 60), max_units=2)
         lines += [
             f"{found.server_name} has {found.accounts:,} accounts, {found.events:,} events and "
             f"{found.files:,} uploads of {format_size(found.file_bytes)}.",
-            f"The budget of {format_size(found.budget_bytes)} holds {history}.",
-            f"The copy would take about {duration}.",
+            *_describe_kept(found),
+            *_describe_time(found),
         ]
     lines += _describe_losses(found.losses)
     if found.settings:
@@ -223,15 +222,47 @@ def _describe_findings(found: Findings) -> list[str]:
             "\nSettings for the top of cairn.toml, which match Synapse's:",
             *map("  {}".format, found.settings),
         ]
+    if found.settings_to_carry:
+        lines += [
+            "\nThese settings of Synapse's need an equivalent that only you can set:",
+            *(f"  {names}: {advice}" for names, advice in found.settings_to_carry.items()),
+        ]
     if found.settings_left_behind:
         lines += [
-            "\nThese settings of Synapse's do not come along. docs/settings.md has Cairn's:",
+            "\nThese have no equivalent, so what they do ends with the move:",
             f"  {', '.join(found.settings_left_behind)}",
         ]
     if found.blockers:
         return [*lines, "\nThe move is blocked:", *map("  {}".format, found.blockers)]
     how = ", with --synapse-url if Synapse is to go on serving" * found.is_running
     return [*lines, f"\nNothing blocks the move. Run cairn move start{how}."]
+
+
+def _describe_kept(found: Findings) -> list[str]:
+    budget = f"The budget of {format_size(found.budget_bytes)} holds"
+    if (days := found.days_of_history) is None:
+        return [f"{budget} all of its messages."]
+    return [
+        f"{budget} about {days:,} days of messages: the newest {found.kept_messages:,} of "
+        f"{found.messages:,}.",
+        "  Older ones are compacted during the copy, and then only Synapse's database has them. "
+        "Rooms' state, accounts, keys and uploads are kept.",
+    ]
+
+
+def _describe_time(found: Findings) -> list[str]:
+    def about(hours: float) -> str:
+        return str(format_timespan(max(60, round(hours * 60) * 60), max_units=2))
+
+    ahead = found.hours_by_stage
+    stages = msgspec.structs.asdict(ahead).items()
+    return [
+        f"The copy would take about {about(found.hours)}.",
+        *(f"  {name.replace('_', ' ')}: {about(h)}" for name, h in stages if h and h > 1 / 60),
+        *["  It may never catch up with a running Synapse. Add nodes, or stop Synapse for it."]
+        * (ahead.catching_up is None),
+        f"A cutover takes about {about(ahead.comparing)}, and writes wait only at its end.",
+    ]
 
 
 def _describe_losses(losses: list[Loss]) -> list[str]:

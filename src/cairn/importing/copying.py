@@ -1,11 +1,11 @@
 """The order of a copy, and its cursors."""
 
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import Awaitable, Callable
 from contextlib import aclosing
 from functools import partial
 
 from cairn.importing.progress import ImportProgress
-from cairn.importing.readers import copy_history
+from cairn.importing.readers import copy_history, follow_history
 from cairn.importing.shard.phase import count_left_out
 from cairn.importing.synapse.accounts import (
     ACCOUNT_PARTS,
@@ -16,8 +16,9 @@ from cairn.importing.synapse.accounts import (
 )
 from cairn.importing.synapse.catching_up import (
     catch_up,
+    clear_way_for_events,
     copy_changes,
-    copy_events,
+    count_changes,
     tidy_queue,
     with_all_events,
     with_all_memberships,
@@ -25,7 +26,7 @@ from cairn.importing.synapse.catching_up import (
 from cairn.importing.synapse.comparing import Comparison
 from cairn.importing.synapse.config import SynapseConfig
 from cairn.importing.synapse.copier import Copier, CopyPart
-from cairn.importing.synapse.following import index_positions
+from cairn.importing.synapse.following import EVENTS, index_positions
 from cairn.importing.synapse.history import WHOLE_STREAM, plan_history
 from cairn.importing.synapse.losses import MEASURED, damaged_rooms
 from cairn.importing.synapse.media import MEDIA_PARTS
@@ -50,35 +51,61 @@ async def copy_everything(
     """From wherever `progress` stands. Accounts go first, so that erasures precede all joins."""
     database, live = copier.database, progress.live
 
+    def begin_stage(name: str, total: int, read_done: Callable[[], int]) -> None:
+        progress.stage, progress.per_s, progress.left_s = name, 0.0, None
+        copier.gauge.begin(total, read_done)
+
     async def copy_parts(*parts: CopyPart, opening: Opening | None = None) -> None:
         """A part that names events is read, from a running Synapse, in snapshots of `opening`."""
         for part in parts:
-            progress.stage, copy = part.name, partial(copier.copy_each, copy=part.copy)
-            async for keys in _subjects(copier, part, progress.cursors.get(part.name, "")):
-                if live and opening:
-                    await in_steps(await in_light_groups(database, keys), opening, copy)
-                else:
-                    await copy(keys)
-                progress.cursors[part.name] = keys[-1]
-                await save()
+            await copy_part(part, opening if live else None)
+
+    async def copy_part(part: CopyPart, opening: Opening | None) -> None:
+        done, after = 0, progress.cursors.get(part.name, "")
+        subjects = f"SELECT DISTINCT key FROM ({part.subjects}) subjects(key) WHERE key > %(after)s"
+
+        async def copy_one(copier: Copier, key: str) -> None:
+            nonlocal done
+            await part.copy(copier, key)
+            done += 1
+
+        total = await database.value(f"SELECT count(*) FROM ({subjects}) every", after=after)
+        begin_stage(part.name, total, lambda: done)
+        async for rows in database.pages(f"{subjects} ORDER BY 1", after=after):
+            keys, copy = [key for (key,) in rows], partial(copier.copy_each, copy=copy_one)
+            if opening:
+                await in_steps(await in_light_groups(database, keys), opening, copy)
+            else:
+                await copy(keys)
+            progress.cursors[part.name] = keys[-1]
+            await save()
+
+    async def begin_queue_stage(name: str, part: str | None) -> int:
+        total, before = await count_changes(database, part), copier.followed
+        begin_stage(name, total, lambda: copier.followed - before)
+        return total
 
     async def copy_queued_events() -> None:
-        progress.stage = "the latest events"
         await tidy_queue(database)
-        await copy_events(copier)
+        total = await begin_queue_stage("the latest events", EVENTS)
+        last = await clear_way_for_events(copier)
+        async with aclosing(follow_history(copier, last, total)) as following:
+            async for _, count in following:
+                copier.followed += count
 
     if live:
         await index_positions(database)
     if not progress.is_copied:
         await copy_parts(*ACCOUNT_PARTS)
         await copier.writer.await_posts()  # Accounts tell every shard of erasures.
-        progress.stage = "events"
+        begin_stage("events", progress.events, lambda: progress.copied_events)
         bounds = (live.first_stream, live.last_stream) if live else WHOLE_STREAM
         plan = await plan_history(copier, *bounds, progress.owed_from)
         async with aclosing(copy_history(copier, plan, progress.stream, progress.events)) as copy:
             async for stream, count in copy:
                 progress.stream = stream
                 progress.copied_events += count
+                progress.events = copier.gauge.counts()[1]
                 await save()
         await copy_parts(backfill_part(bounds[0]))
         if live:
@@ -91,9 +118,10 @@ async def copy_everything(
         await copy_parts(*QUEUE_PARTS, CLOSING_PART, RENAMING_PART, DEHYDRATED_PART)
     if live:
         await copy_queued_events()
-        progress.stage = "the latest changes"
+        await begin_queue_stage("the latest changes", None)
         await catch_up(partial(copy_changes, copier))
-    progress.stage, comparison = "whatever differs", Comparison(copier, bool(live))
+    comparison = Comparison(copier, bool(live))
+    begin_stage("whatever differs", await comparison.count_subjects(), lambda: comparison.compared)
     await comparison.compare_all()
     await note_differences(copier, comparison, progress)
     progress.copied_events, progress.is_copied = progress.events, True
@@ -115,10 +143,3 @@ async def copy_last_moments(copier: Copier) -> None:
     await copier.open_shards()
     await copier.writer.await_posts()
     await start_pushers(copier)
-
-
-async def _subjects(copier: Copier, part: CopyPart, after: str) -> AsyncIterator[list[str]]:
-    query = f"""SELECT DISTINCT key FROM ({part.subjects}) subjects(key)
-    WHERE key > %(after)s ORDER BY 1"""
-    async for rows in copier.database.pages(query, after=after):
-        yield [key for (key,) in rows]

@@ -16,6 +16,7 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import SetupError
 from cairn.importing.copying import copy_everything, follow_settings, note_differences
 from cairn.importing.cutover import cut_over, settle
+from cairn.importing.gauge import describe_pace
 from cairn.importing.progress import ImportProgress, LiveStart, read_import, save_import
 from cairn.importing.route import release_writes, set_synapse_url
 from cairn.importing.synapse.catching_up import count_changes
@@ -73,6 +74,9 @@ class ImportStatus(Struct):
     """How many of a running Synapse's changes are still to be copied."""
     pause_s: float | None = None
     """How long writes waited for the cutover or the rehearsal that has just run."""
+    per_s: float = 0.0
+    left_s: float | None = None
+    """Of the stage of an unfinished copy, when its command last said so."""
 
 
 class ImportOperator:
@@ -101,6 +105,8 @@ class ImportOperator:
             phase = "copied" if progress.is_copied else "copying"
         counts = progress.events, progress.copied_events
         now = ImportStatus(phase, progress.stage, *counts, progress.unaccepted())
+        if phase == "copying":
+            now.per_s, now.left_s = progress.per_s, progress.left_s
         if progress.live and phase in ("copying", "copied"):
             now.changes = await count_changes(self._database)
         return now
@@ -139,8 +145,9 @@ class ImportOperator:
         async with self._copier(bytes_per_s) as copier:
 
             async def report() -> None:
-                counts = f"{progress.copied_events:,} of {progress.events:,}"
-                text = f"Copying {progress.stage}. {counts} events are done."
+                done, total = copier.gauge.counts()
+                progress.per_s, progress.left_s = pace = copier.gauge.pace(monotonic_s())
+                text = f"Copying {progress.stage}: {done:,} of {total:,}.{describe_pace(*pace)}"
                 tell(text + " Waiting for room in the budget." * copier.writer.is_waiting_for_room)
 
             tasks.repeat(report, TELL_INTERVAL_S)

@@ -39,6 +39,9 @@ class ImportProgress(Struct):
     is_copied: bool = False
     settings: str = ""
     """The digest of those that the copy follows. Empty if 0.6.0 began it."""
+    per_s: float = 0.0
+    left_s: float | None = None
+    """Of the stage, when the command last said so."""
 
     def note_losses(self, counted: Collection[str], found: list[Loss]) -> None:
         """Accepting one missing file or damaged room does not accept the next."""

@@ -7,9 +7,10 @@ import asyncio
 import os
 import pickle
 import sys
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from subprocess import PIPE
 
@@ -18,10 +19,11 @@ import uvloop
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home, SetupError
+from cairn.importing.synapse.catching_up import follow_share
 from cairn.importing.synapse.config import SynapseConfig
 from cairn.importing.synapse.copier import Copier
 from cairn.importing.synapse.database import connect_database
-from cairn.importing.synapse.history import HistoryCopy, HistoryPlan, Share
+from cairn.importing.synapse.history import ALL_ROOMS, HistoryCopy, HistoryPlan, Share
 from cairn.importing.writer import Writer
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.errors import Unavailable
@@ -35,6 +37,9 @@ WINDOWS_AHEAD = 3
 _decode_report = msgspec.json.Decoder(tuple[int, int] | str).decode
 
 
+_Work = Callable[[Copier, Share], AsyncIterator[tuple[int, int]]]
+
+
 @dataclass(frozen=True, slots=True)
 class _Job:
     directory: Path
@@ -42,8 +47,7 @@ class _Job:
     database_url: str | None
     bytes_per_s: float
     run: int
-    plan: HistoryPlan
-    after: int
+    work: _Work
 
 
 def count_readers(events: int, storage_nodes: int) -> int:
@@ -52,17 +56,34 @@ def count_readers(events: int, storage_nodes: int) -> int:
     )
 
 
-async def copy_history(
+def copy_history(
     copier: Copier, plan: HistoryPlan, after: int, events: int
 ) -> AsyncGenerator[tuple[int, int], None]:
     """Yields each position up to which all is copied, and how many events that added."""
+    return _share_out(copier, partial(_copy_share, plan, after), events)
+
+
+def follow_history(copier: Copier, last: int, events: int) -> AsyncGenerator[tuple[int, int], None]:
+    """Like `copy_history`, for the queued positions up to `last`."""
+    return _share_out(copier, partial(follow_share, last), events)
+
+
+def _copy_share(
+    plan: HistoryPlan, after: int, copier: Copier, share: Share
+) -> AsyncIterator[tuple[int, int]]:
+    return HistoryCopy(copier, plan, share).run(after)
+
+
+async def _share_out(
+    copier: Copier, work: _Work, events: int
+) -> AsyncGenerator[tuple[int, int], None]:
     writer, readers = copier.writer, list[asyncio.subprocess.Process]()
     if (count := count_readers(events, len(writer.access.charter.roster.storage()))) == 1:
-        async for done in HistoryCopy(copier, plan).run(after):
+        async for done in work(copier, ALL_ROOMS):
             yield done
         return
     source = copier.config, copier.database.url
-    job = _Job(writer.access.home.path, *source, writer.bytes_per_s, writer.run, plan, after)
+    job = _Job(writer.access.home.path, *source, writer.bytes_per_s, writer.run, work)
     try:
         for index in range(count):
             command = sys.executable, "-P", "-c", f"from {__name__} import main; main()"
@@ -121,19 +142,19 @@ async def _obey() -> None:
         os._exit(1)  # The command has died.
 
     listening = asyncio.create_task(listen())
-    await _copy_share(job, share, windows)
+    await _work_on(job, share, windows)
     listening.cancel()
 
 
-async def _copy_share(job: _Job, share: Share, windows: asyncio.Semaphore) -> None:
+async def _work_on(job: _Job, share: Share, windows: asyncio.Semaphore) -> None:
     access = Access(Home.around(job.directory))
     try:
         async with (
             connect_database(job.config, job.database_url) as database,
+            database.dropped_if_silent(),
             Writer(access, job.bytes_per_s, job.run, share.of) as writer,
         ):
-            history = HistoryCopy(Copier(job.config, database, writer), job.plan, share)
-            async for done in history.run(job.after):
+            async for done in job.work(Copier(job.config, database, writer), share):
                 _report(done)
                 await windows.acquire()
     finally:

@@ -72,9 +72,10 @@ _MARK_OFFERED = f"""UPDATE {CHANGES_TABLE} SET part = '{_OFFERED}'
 WHERE {_AT_PLACES} AND item = ANY(%(items)s)"""
 
 
-async def count_changes(database: Database) -> int:
-    query = f"SELECT count(*) FROM {CHANGES_TABLE} WHERE part <> '{_OFFERED}'"
-    return int(await database.value(query))
+async def count_changes(database: Database, part: str | None = None) -> int:
+    query = f"""SELECT count(*) FROM {CHANGES_TABLE}
+    WHERE part <> '{_OFFERED}' AND coalesce(part = %(part)s::text, true)"""
+    return int(await database.value(query, part=part))
 
 
 async def catch_up(copy_round: Callable[[], Awaitable[int]], few: int = 0) -> None:
@@ -158,27 +159,35 @@ async def copy_events(copier: Copier) -> int:
     return copier.followed - before
 
 
-async def last_queued_position(database: Database) -> int:
+async def clear_way_for_events(copier: Copier) -> int:
+    """Copies erasures, which go before any later join. Gives the last position that may follow."""
     query = f"SELECT item::bigint FROM {_POSITIONS} ORDER BY 1 DESC LIMIT 1"
-    return int(await database.value(query) or 0)
-
-
-async def copy_erasures(copier: Copier) -> None:
-    """They go before any event that followed them, which may be a join."""
+    last = int(await copier.database.value(query) or 0)
     await _copy_part(copier, ERASURES, copier.database.snapshot)
+    return last
 
 
 async def _copy_live_events(copier: Copier) -> None:
-    last, tidied = await last_queued_position(copier.database), copier.followed
-    await copy_erasures(copier)
-    while last and await copy_next_window(copier, last):
-        if copier.followed - tidied > CHANGES_PER_SCAN:
-            await tidy_queue(copier.database)
-            tidied = copier.followed
+    async for _, count in follow_share(await clear_way_for_events(copier), copier, ALL_ROOMS):
+        copier.followed += count
 
 
-async def copy_next_window(copier: Copier, last: int, share: Share = ALL_ROOMS) -> bool:
-    """The lowest queued positions up to `last`, if there are any.
+async def follow_share(last: int, copier: Copier, share: Share) -> AsyncIterator[tuple[int, int]]:
+    """Yields after each step the lowest position that was queued, and how many changes it took."""
+    database, taken = copier.database, 0
+    query = f"SELECT item::bigint FROM {_POSITIONS} ORDER BY 1 LIMIT 1"
+    while (first := await database.value(query)) is not None and first <= last:
+        # Further ahead, each step would pass over all that the other readers have yet to take.
+        through = min(last, first + WINDOW_EVENTS * share.of * share.of)
+        taken += (count := await _copy_next_window(copier, through, share))
+        yield first, count
+        if taken > CHANGES_PER_SCAN:
+            await tidy_queue(database)
+            taken = 0
+
+
+async def _copy_next_window(copier: Copier, last: int, share: Share) -> int:
+    """The lowest queued positions up to `last`. Gives their number of changes.
 
     Events commit out of order, but never within a room. So in any one snapshot those positions
     are each room's next. Events do not change, so the snapshot ends before the shards are called.
@@ -187,14 +196,13 @@ async def copy_next_window(copier: Copier, last: int, share: Share = ALL_ROOMS) 
     query = _NEXT_WINDOW.format(rooms=share.has("key"))
     async with database.snapshot():
         if not (rows := await database.rows(query, last=last, span=WINDOW_EVENTS * share.of)):
-            return False
+            return 0
         window = await history.read_between(rows[0][1] - 1, rows[-1][1])
     room_ids, positions = {row[0] for row in rows}, [row[1] for row in rows]
     await history.write(window, room_ids)
     async with database.snapshot():
         await database.rows(_FORGET_POSITIONS, positions=positions, rooms=list(room_ids))
-    copier.followed += sum(row[2] for row in rows)
-    return True
+    return sum(row[2] for row in rows)
 
 
 async def _copy_part(copier: Copier, part: Followed, opening: Opening) -> None:

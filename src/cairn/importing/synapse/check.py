@@ -1,7 +1,7 @@
 """`cairn move check`: what would block a move, what it would lose, and what would fit."""
 
 from humanfriendly import format_size
-from msgspec import Struct
+from msgspec import Struct, field
 
 from cairn.cluster.deployment.home import Charter
 from cairn.cluster.shard.budget_classes import UPLOADS
@@ -12,8 +12,13 @@ from cairn.importing.synapse.fence import (
     is_synapse_running,
     read_seal,
 )
+from cairn.importing.synapse.forecast import Forecast, forecast
 from cairn.importing.synapse.losses import Loss, count_losses, missing_files
-from cairn.importing.synapse.settings import matching_settings, settings_left_behind
+from cairn.importing.synapse.settings import (
+    matching_settings,
+    settings_left_behind,
+    settings_to_carry,
+)
 from cairn.importing.synapse.sizes import fit_in_budget, measure_source
 from cairn.importing.synapse.states import PARTIAL_JOINS
 from cairn.importing.synapse.tables import TESTED_RELEASE, TESTED_SCHEMA
@@ -43,10 +48,16 @@ class Findings(Struct):
     budget_bytes: int = 0
     days_of_history: int | None = None
     """None if all of it fits."""
+    messages: int = 0
+    kept_messages: int = 0
     hours: float = 0.0
+    hours_by_stage: Forecast = field(default_factory=Forecast)
     settings: list[str] = []
     """Lines for `cairn.toml` that match Synapse's settings."""
+    settings_to_carry: dict[str, str] = {}
+    """Synapse's settings whose equivalent cannot be printed, each with what to do."""
     settings_left_behind: list[str] = []
+    """Those that have no equivalent, and that somebody may miss."""
 
 
 async def check_source(
@@ -76,7 +87,11 @@ async def check_source(
     found.is_running = await is_synapse_running(database, config)
     found.events, found.accounts = size.events, size.accounts
     found.files, found.file_bytes = size.files, size.file_bytes
-    found.days_of_history, found.hours = fit.days, round(size.hours(), 3)
+    found.days_of_history, found.kept_messages = fit.days, fit.messages
+    found.messages = sum(size.messages_by_day.values())
+    found.hours_by_stage = forecast(size, fit, len(charter.roster.storage()), found.is_running)
+    found.hours = round(found.hours_by_stage.total(), 3)
+    found.settings_to_carry = settings_to_carry(config)
     found.settings = matching_settings(config)
     found.settings_left_behind = settings_left_behind(config)
     return found

@@ -36,6 +36,8 @@ class Comparison:
         self._copier = copier
         self._is_live = is_live
         self._caught_up: Opening = partial(with_all_changes, copier) if is_live else nullcontext
+        self.compared = 0
+        """Subjects."""
         self._differences: dict[tuple[str, Kind], _Difference] = {}
         self._values = {
             "expires": copier.config.accounts_expire,
@@ -44,6 +46,10 @@ class Comparison:
             "versions": [*ROOM_VERSIONS],
         }
 
+    async def count_subjects(self) -> int:
+        counts = (f"(SELECT count(*) FROM ({family.subjects}) every)" for family in FAMILIES)
+        return int(await self._copier.database.value(f"SELECT {'+'.join(counts)}", **self._values))
+
     async def compare_all(self) -> None:
         database = self._copier.database
         for family in FAMILIES:
@@ -51,6 +57,7 @@ class Comparison:
             async for rows in database.pages(family.subjects, **self._values):
                 groups = await in_light_groups(database, [key for (key,) in rows])
                 await in_steps(groups, self._caught_up, reconcile)
+                self.compared += len(rows)
         await self.compare_changes()
 
     async def compare_changes(self) -> int:

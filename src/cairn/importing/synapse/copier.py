@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
 
 from cairn.cluster.deployment.home import SetupError
+from cairn.importing.gauge import Gauge
 from cairn.importing.shard.phase import begin_import
 from cairn.importing.synapse.config import SynapseConfig
 from cairn.importing.synapse.database import Database
@@ -24,6 +25,7 @@ class Copier:
     """By part of `following`: the subjects whose changes were copied, and not yet compared."""
     followed: int = 0
     """How many queued changes this run has copied."""
+    gauge: Gauge = field(default_factory=Gauge)
     rosters: Rosters = field(init=False)
     _passed: int | None = None
 

@@ -33,6 +33,8 @@ class _RoomPart:
     events: list[SourceEvent] = field(default_factory=list)
     steps: list[Step] = field(default_factory=list)
     """All but those that place the events."""
+    backfilled: int = 0
+    """How many older events were copied among them."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -108,7 +110,7 @@ class HistoryCopy:
                 await asyncio.gather(reading, return_exceptions=True)
                 raise
             done, window = window, await reading
-            yield done.through, sum(len(room.events) for room in done.rooms.values())
+            yield done.through, sum(len(it.events) + it.backfilled for it in done.rooms.values())
 
     async def read_between(self, after: int, through: int) -> _Window:
         """For a copy that follows."""
@@ -183,7 +185,7 @@ class HistoryCopy:
         deepest = max(copy.event.depth for copy in copies) - 1
         if deepest >= self._plan.backfilled_to[room_id]:
             deepest = self._plan.backfilled_to.pop(room_id)
-        await feed.send_with_history(
+        part.backfilled = await feed.send_with_history(
             steps, window.deltas, window.arrived_ms, deepest, self._plan.first
         )
 

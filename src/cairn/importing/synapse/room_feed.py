@@ -66,12 +66,13 @@ class RoomFeed:
 
     async def send_with_history(
         self, steps: list[Step], deltas: dict[int, Delta], arrived_ms: int, deepest: int, first: int
-    ) -> None:
+    ) -> int:
         """Like `send`, with the backfilled events up to a depth merged in among the live ones.
 
-        Those below the position `first` were fetched during the copy, and come late.
+        Those below the position `first` were fetched during the copy, and come late. Gives the
+        number that were merged in.
         """
-        database, room_id = self._copier.database, self.room[0]
+        database, room_id, count = self._copier.database, self.room[0], 0
         depth, stream = (await self._writer.cluster.call(room_cursor, room_id)).backfilled
         while page := await self._read(
             _BACKFILLED,
@@ -82,10 +83,11 @@ class RoomFeed:
             first=first,
             limit=ROWS_PER_PAGE,
         ):
-            depth, stream = page[-1].depth, page[-1].stream
+            depth, stream, count = page[-1].depth, page[-1].stream, count + len(page)
             merged, steps = _merge(await self.placeable(page), steps, arrived_ms)
             await self.send(merged, await read_deltas(database, groups_of(merged)), arrived_ms)
         await self.send(steps, deltas, arrived_ms)
+        return count
 
     async def supply(self, event_ids: list[str]) -> None:
         """Store these events as outliers, each after its auth chain."""

@@ -1,4 +1,4 @@
-"""Estimating what Synapse's data would take in Cairn, and how long it would take to copy."""
+"""Estimating what Synapse's data would take in Cairn."""
 
 import asyncio
 
@@ -17,9 +17,14 @@ from cairn.services.budget.policy import ALL_FULL, ANCHOR_SHARE, OUTAGE_WRITES
 from cairn.storage.vault.placement import DISK_BLOCK_BYTES, spares
 
 SAMPLES, SAMPLE_EVENTS = 20, 500
-EVENTS_PER_S, ACCOUNTS_PER_S, FILES_PER_S, FILE_BYTES_PER_S = 2500, 100, 200, 50_000_000
-"""What one command copies, if Synapse's disk keeps up."""
+COUNTED_EVENTS = 2_000_000
+"""A larger table is sampled, as counting a billion would take longer than all the rest."""
 
+_SAMPLE = "events TABLESAMPLE SYSTEM (%(percent)s::real)"
+_DAYS = f"""SELECT coalesce(received_ts, 0) / {DAY_MS}, count(*), count(state_key),
+    count(*) FILTER (WHERE NOT outlier) FROM {_SAMPLE} GROUP BY 1"""
+_BUSIEST_ROOM = f"SELECT count(*) FROM {_SAMPLE} GROUP BY room_id ORDER BY 1 DESC LIMIT 1"
+_ABOUT = "SELECT greatest(reltuples, 0)::bigint FROM pg_class WHERE oid = to_regclass(%(table)s)"
 _ACCOUNT_BYTES = """
 SELECT (SELECT count(*) * 2000 FROM users) + (SELECT count(*) * 1000 FROM devices)
     + (SELECT count(*) * 300 FROM e2e_one_time_keys_json)
@@ -38,12 +43,17 @@ class SourceSize(Struct):
     file_bytes: int = 0
     state_bytes: int = 0
     account_bytes: int = 0
-    message_bytes_by_day: dict[int, int] = {}
+    message_bytes: int = 0
+    """Of one."""
+    messages_by_day: dict[int, int] = {}
+    events_by_day: dict[int, int] = {}
+    busiest_room_events: int = 0
+    rooms: int = 0
+    current_state_rows: int = 0
+    state_group_rows: int = 0
+    backed_up_keys: int = 0
     reading_s: float = 0.0
-
-    def hours(self) -> float:
-        seconds = max(self.reading_s, self.events / EVENTS_PER_S) + self.accounts / ACCOUNTS_PER_S
-        return (seconds + self.files / FILES_PER_S + self.file_bytes / FILE_BYTES_PER_S) / 3600
+    """For all events, by one reader."""
 
 
 class Fit(Struct):
@@ -52,11 +62,17 @@ class Fit(Struct):
     least_uploads_share: float
     days: int | None
     """Of messages. None if all of them fit."""
+    messages: int
+    """Those that fit."""
 
 
 async def measure_source(database: Database, config: SynapseConfig) -> SourceSize:
     size = SourceSize(accounts=await database.value("SELECT count(*) FROM users"))
     size.account_bytes = int(await database.value(_ACCOUNT_BYTES))
+    size.rooms = await database.value("SELECT count(*) FROM rooms")
+    size.backed_up_keys = await database.value("SELECT count(*) FROM e2e_room_keys")
+    size.current_state_rows = await database.value("SELECT count(*) FROM current_state_events")
+    size.state_group_rows = await database.value(_ABOUT, table="state_groups_state")
     await _measure_events(database, config, size)
     query = f"SELECT media_id, media_length FROM {UPLOADED_FILES} AND media_length IS NOT NULL"
     async for rows in database.pages(query):
@@ -82,16 +98,16 @@ async def _measure_events(database: Database, config: SynapseConfig, size: Sourc
                 sizes[event.state_key is None].append(packed_size(len(event.json), 1))
     each_s = (monotonic_s() - began_s) / max(1, sum(map(len, sizes.values())))
     message, state = (sum(sizes[kind]) // max(1, len(sizes[kind])) for kind in (True, False))
-    days = await database.rows(
-        f"""SELECT coalesce(received_ts, 0) / {DAY_MS}, count(*), count(state_key)
-        FROM events GROUP BY 1"""
-    )
-    for day, events, state_events in days:
-        size.events += events
-        size.state_bytes += state_events * state
-        size.message_bytes_by_day[day] = (events - state_events) * message
-    members = await database.value("SELECT count(*) FROM current_state_events")
-    size.state_bytes += MEMBER_BYTES * members
+    # Purges leave the stream sparse, so its length is no measure of the table.
+    scale = max(1, await database.value(_ABOUT, table="events") / COUNTED_EVENTS)
+    for day, events, state_events, placed in await database.rows(_DAYS, percent=100 / scale):
+        size.events_by_day[day] = round(placed * scale)
+        size.messages_by_day[day] = round((events - state_events) * scale)
+        size.state_bytes += round(state_events * scale) * state
+    busiest = await database.value(_BUSIEST_ROOM, percent=100 / scale) or 0
+    size.events, size.message_bytes = sum(size.events_by_day.values()), message
+    size.busiest_room_events = min(size.events, round(busiest * scale))
+    size.state_bytes += MEMBER_BYTES * size.current_state_rows
     size.reading_s = each_s * size.events
 
 
@@ -102,10 +118,11 @@ def fit_in_budget(size: SourceSize, charter: Charter, shares: dict[str, float]) 
     lasting_share = ALL_FULL - sum(shares.values()) - (OUTAGE_WRITES if spares(nodes) else 0)
     anchors = min(ANCHOR_BYTES * size.events * parity, ANCHOR_SHARE * charter.budget_bytes)
     floor = size.state_bytes * parity + size.account_bytes * ROW_COST + anchors
-    left, days = lasting_share * space - floor, None
-    for day in sorted(size.message_bytes_by_day, reverse=True):
-        if (left := left - size.message_bytes_by_day[day] * parity) < 0:
-            days = max(size.message_bytes_by_day) - day
+    left, days, kept = lasting_share * space - floor, None, 0
+    for day, messages in sorted(size.messages_by_day.items(), reverse=True):
+        if (left := left - messages * size.message_bytes * parity) < 0:
+            days = max(size.messages_by_day) - day
             break
+        kept += messages
     uploads = size.file_bytes * parity + size.files * (nodes + 1) * DISK_BLOCK_BYTES
-    return Fit(int(floor / lasting_share) + reserve, uploads / space, days)
+    return Fit(int(floor / lasting_share) + reserve, uploads / space, days, kept)
