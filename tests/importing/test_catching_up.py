@@ -17,10 +17,9 @@ INDEX = "cairn_move_changes_by_position"
 SHORT_WINDOWS = """
 import sys
 if "move" in sys.orig_argv or "importing.readers" in sys.orig_argv[-1]:
-    from cairn.importing import readers
-    from cairn.importing.synapse import catching_up
+    from cairn.importing.synapse import catching_up, history
     catching_up.WINDOW_EVENTS, catching_up.CHANGES_PER_SCAN = 50, 500
-    readers.EVENTS_PER_READER = 300
+    history.EVENTS_PER_READER = 300
 """
 
 

@@ -23,15 +23,17 @@ from cairn.importing.synapse.catching_up import follow_share
 from cairn.importing.synapse.config import SynapseConfig
 from cairn.importing.synapse.copier import Copier
 from cairn.importing.synapse.database import connect_database
-from cairn.importing.synapse.history import ALL_ROOMS, HistoryCopy, HistoryPlan, Share
+from cairn.importing.synapse.history import (
+    ALL_ROOMS,
+    HistoryCopy,
+    HistoryPlan,
+    Share,
+    count_readers,
+)
 from cairn.importing.writer import Writer
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.errors import Unavailable
 
-EVENTS_PER_READER = 50_000
-"""Fewer do not repay the start of a process."""
-MOST_READERS = 8
-"""Each has a connection to Synapse's database."""
 WINDOWS_AHEAD = 3
 
 _decode_report = msgspec.json.Decoder(tuple[int, int] | str).decode
@@ -48,12 +50,6 @@ class _Job:
     bytes_per_s: float
     run: int
     work: _Work
-
-
-def count_readers(events: int, storage_nodes: int) -> int:
-    return max(
-        1, min(events // EVENTS_PER_READER, storage_nodes, os.cpu_count() or 1, MOST_READERS)
-    )
 
 
 def copy_history(

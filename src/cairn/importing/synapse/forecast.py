@@ -3,7 +3,7 @@ are those of `tests/importing/benchmark.py` and journal/catching-up-in-steps.md.
 
 from msgspec import Struct
 
-from cairn.importing.readers import count_readers
+from cairn.importing.synapse.history import count_readers
 from cairn.importing.synapse.sizes import Fit, SourceSize
 
 EVENT_S = 400e-6

@@ -5,6 +5,7 @@ history arrive as it once did, so it compacts the oldest.
 """
 
 import asyncio
+import os
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import AsyncIterator, Container
@@ -24,6 +25,10 @@ from cairn.importing.writer import several_at_once
 from cairn.runtime.clock import now_ms
 
 WINDOW_EVENTS = 2000
+EVENTS_PER_READER = 50_000
+"""Fewer do not repay the start of a process."""
+MOST_READERS = 8
+"""Each has a connection to Synapse's database."""
 END_OF_STREAM = 2**62
 WHOLE_STREAM = -END_OF_STREAM, END_OF_STREAM
 
@@ -70,6 +75,12 @@ class Share(NamedTuple):
 
 
 ALL_ROOMS = Share(0, 1)
+
+
+def count_readers(events: int, storage_nodes: int) -> int:
+    return max(
+        1, min(events // EVENTS_PER_READER, storage_nodes, os.cpu_count() or 1, MOST_READERS)
+    )
 
 
 async def plan_history(copier: Copier, first: int, last: int, owed_from: int) -> HistoryPlan:
