@@ -5,6 +5,7 @@ import copy
 import pytest
 
 from sim.promises.judge.verdict import judge
+from sim.promises.readers import digest
 from sim.promises.record import COMPACTED
 from tests.faults.trials import record_of
 
@@ -20,6 +21,19 @@ def first(record, kind, wanted=lambda entry: True):
 
 def last_compacted_lookup(record):
     return next(entry for entry in reversed(record["looked_up"]) if entry["compacted"])
+
+
+def look_up_emptied(**changes):
+    """A server is given a compacted message without its text, beside the signed answer."""
+
+    def doctor(record):
+        sent = ids_sent(record)
+        lookup = first(record, "looked_up", lambda e: e["compacted"] and e["id"] in sent)
+        pdu = first(record, "event", lambda entry: entry["id"] == lookup["id"])["pdu"]
+        emptied = {"as_peer": True, "digest": digest(pdu | {"content": {}})}
+        record["looked_up"].append(lookup | emptied | changes)
+
+    return doctor
 
 
 def long_timeline(record):
@@ -347,6 +361,9 @@ DOCTORINGS = {
         hide_an_invite("saved"),
         expired_with(history=[]),
         acknowledge_a_ghost,
+        look_up_emptied(compacted=None),
+        look_up_emptied(as_peer=False),
+        look_up_emptied(digest="another"),
         damage_an_upload,
         forget_a_remote_join,
         lose_an_event_of_the_host,
@@ -435,6 +452,7 @@ def test_the_judge_passes_an_honest_record_and_no_doctored_one(honest):
     assert verdict["passed"], verdict["examples"]
     expired_with()(extended := copy.deepcopy(honest))
     cut_deeply(ballast_cut=499, size=1000)(extended)
+    look_up_emptied()(extended)
     assert judge(extended)["passed"]
     for promise, doctorings in DOCTORINGS.items():
         for doctor in doctorings:

@@ -4,12 +4,13 @@ from collections import defaultdict
 from itertools import pairwise
 from math import inf
 
-from sim.matrix.events import is_authentic, is_intact, server_of
+from sim.matrix.events import is_authentic, is_intact, redact, server_of
 from sim.matrix.signing import Json, decode_base64, is_signed_by
 from sim.promises.judge.checkpoints import Checkpoints
 from sim.promises.judge.findings import Findings
 from sim.promises.judge.governor import is_governors_cut
 from sim.promises.judge.graph import Graph, by_field
+from sim.promises.readers import digest
 from sim.promises.record import Record
 
 
@@ -70,7 +71,10 @@ class RoomJudge:
         for entry in self._record["looked_up"]:
             graph = self._graphs[entry["room"]]
             if entry["digest"] and entry["id"] in graph.digests:
-                same = entry["digest"] == graph.digests[entry["id"]]
+                forms = [graph.digests[entry["id"]]]
+                if entry["as_peer"] and _vouches(entry):  # A cut may keep it without its text.
+                    forms.append(digest(redact(graph.entries[entry["id"]]["pdu"], graph.version)))
+                same = entry["digest"] in forms
                 self._require("saved", same, "an event came back changed", entry)
             elif not entry["digest"] and entry["id"] not in graph.oracle.rejected:
                 self._require("compacted", _vouches(entry), "a silent not-found", entry)
