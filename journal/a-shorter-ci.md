@@ -37,6 +37,7 @@ A random sample of 32 tests, most with servers of their own, went from 219 CPU s
 
 Two samples of about 3% of the suite passed, 543 tests in all, the second with four cores 84% busy. Their tests took 83% and 94% of the recorded time, and two thirds of the recorded CPU.
 With every test but the trials scaled so, the real scheduler on a simulated clock gives 16.3 minutes. It gives 16.9 with a least share of ⅔, and 15.9 with a headroom of 1.1, which leaves the machine nearly 90% busy.
+A third sample, of 250 tests with orphans counted and more clusters, passed too with the cores 85% busy, but used 91% of the recorded CPU. So those times may be a minute or two too low.
 
 Before the tests, a fresh clone took 135 s to install and check. With the steps side by side, and bytecode compiled on all cores, it took 78 s. Installing the previous release has since been added.
 
