@@ -116,6 +116,9 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 |---|---|
 | [ids-of-compacted-messages](ids-of-compacted-messages.md) | The IDs of compacted messages stay while there is space, and go first |
 | [presence-in-large-rooms](presence-in-large-rooms.md) | Presence is asked for in large rooms, and never guessed |
+| [a-shorter-ci](a-shorter-ci.md) | Where the tests' CPU went, and how full the machine may be |
+| [waiting-without-space](waiting-without-space.md) | An event that finds the inbox full waits in memory, unacknowledged |
+| [a-lasting-surplus](a-lasting-surplus.md) | Which surplus of the disks history pays for |
 | [deliver-first](deliver-first.md) | Events go at once, and are confirmed in bulk |
 | [passing-faults-and-final-errors](passing-faults-and-final-errors.md) | When a full inbox gives an event an error |
 | [roll-calls](roll-calls.md) | Asking a room's servers whether we have a member there |
