@@ -15,6 +15,8 @@ A walk through a gap ended its waiting after ten minutes, or ended after 100,000
 **Why some waiting must end.** Server A gives an endless chain, and server H, which lacks it, builds on its tip. H's messages must be shown, or A has stopped the room. After any time, that cannot be told from a long chain that is honest.
 But a server that has the chain has a finite one, so its own messages can safely wait. A server that lies about that holds up only itself.
 
+**Where that falls short,** as a second reader, a model, found. The check shows only that H has one event. A can hand each to H just before it hands it to us, so H passes with no chain, and its messages wait with no bound. That is `dripped-gap-holds-others`. Asking H for a fixed number more only makes A hand over more. A sound check walks H's history down to what the room has, which costs a fetch of the whole gap from each waiting server, and is not built.
+
 **What lost,** by reasoning. Waiting for ever lets A stop the room. A `limited` sync alone changes nothing, as paging gives the same order. Putting each event of low depth ahead of the gap lets a false depth take new messages out of every sync.
 
 **Cost.** One request to each such server every ten minutes of a walk. A page is fetched three times, not twice, in a gap of over 100,000 pages. A front of 0.7.0 cannot ask, so beside one the waiting may still end after ten minutes.
