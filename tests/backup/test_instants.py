@@ -50,9 +50,9 @@ async def test_a_write_between_the_marker_and_the_question_is_left_out(local, mo
 
     monkeypatch.setattr(dialer, "call", ask_late)
     await local.call(add, "ada", 1)
-    before = controller.holding.sequence
+    before = controller.owned.sequence
     instant = await Instants(local.log, local.cluster).take()
-    assert instant.heads[0].sequence == before < controller.holding.sequence
+    assert instant.heads[0].sequence == before < controller.owned.sequence
 
 
 async def test_heads_from_across_a_change_of_owner_are_no_instant(local):

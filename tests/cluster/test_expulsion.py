@@ -28,7 +28,7 @@ def firewall(running):
 async def heir_of(local, name):
     def find():
         others = [each.worker for other, each in local.running.items() if other != name]
-        return next((w.controllers[0].holding for w in others if w.controllers[0].holding), None)
+        return next((w.controllers[0].owned for w in others if w.controllers[0].owned), None)
 
     return await eventually(find)
 
@@ -37,13 +37,13 @@ async def test_the_heir_gets_ready_but_shows_nothing_while_the_lease_may_run(tmp
     async with LocalCluster(tmp_path, workers=2, shards=1, settings=NEVER) as local:
         await local.call(ledger.add, "a", 1)
         firewall(local.running[owner := local.owner_of("a")])
-        holding = await heir_of(local, owner)
-        shard, sequence, has_run = holding.shard, holding.sequence, []
+        owned = await heir_of(local, owner)
+        shard, sequence, has_run = owned.shard, owned.sequence, []
         read = shard.run(lambda: has_run.append(ledger.balance(shard, "a")))
         write = shard.run(lambda: has_run.append(ledger.add(shard, "a", 1)))
         await eventually(lambda: has_run == [1, 2])
         done, _ = await asyncio.wait([read, write], timeout=1)
-        assert (done, holding.sequence) == (set(), sequence)
+        assert (done, owned.sequence) == (set(), sequence)
         assert local.running[owner].worker.has_lease()
         assert await expelled(local) == [owner]
         for call in (read, write):

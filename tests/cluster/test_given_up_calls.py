@@ -59,7 +59,7 @@ async def test_nor_does_it_when_its_shard_has_been_elsewhere_and_come_back(tmp_p
         local.running[home].worker._is_draining = False
         await eventually(lambda: not local.cluster.view.workers[home].is_draining)
         await local.running[away].worker.drain()
-        await eventually(lambda: local.running[home].worker.controllers[0].holding)
+        await eventually(lambda: local.running[home].worker.controllers[0].owned)
         await link.heal()
         assert await local.call(ledger.get_note, "a") == b"new"
 

@@ -42,7 +42,7 @@ async def test_every_write_counts_once_and_the_move_is_logged(local, caplog):
     caplog.set_level(logging.INFO, handover.logger.name)
     owner, heir = owner_and_heir(local)
     await add_until(local, asyncio.create_task(local.running[owner].worker.drain()).done)
-    assert local.running[heir].worker.controllers[0].holding
+    assert local.running[heir].worker.controllers[0].owned
     await eventually(lambda: f"Handing shard 0 over to {heir}" in caplog.text)
 
 
@@ -64,7 +64,7 @@ async def test_the_owner_serves_until_the_heir_has_caught_up(local, monkeypatch)
     for running in local.running.values():
         await running.worker.beat()
     assert await local.call(add, "a", 1) == 1
-    assert local.running[owner].worker.controllers[0].holding
+    assert local.running[owner].worker.controllers[0].owned
     caller, number, _ = asked[0]
     caller.refuse(number, Unavailable("Go on without it"))
     await add_until(local, draining.done)
@@ -77,7 +77,7 @@ async def test_a_handover_needs_no_call_to_the_heir(local):
     owner, heir = owner_and_heir(local)
     local.running[heir].server.handlers.update(dict.fromkeys(STEPS, refuse))
     await add_until(local, asyncio.create_task(local.running[owner].worker.drain()).done)
-    assert local.running[heir].worker.controllers[0].holding
+    assert local.running[heir].worker.controllers[0].owned
 
 
 @pytest.mark.parametrize("step", STEPS)

@@ -156,7 +156,7 @@ async def test_a_read_waits_for_the_newest_batch_that_it_saw(local):
 
 
 async def test_an_operation_that_pauses_is_one_commit_unless_it_is_long(local, monkeypatch):
-    holding = local.running["w0"].worker.controllers[0].holding
+    owned = local.running["w0"].worker.controllers[0].owned
 
     def work(shard, last_step):
         for _ in range(3):
@@ -164,14 +164,14 @@ async def test_an_operation_that_pauses_is_one_commit_unless_it_is_long(local, m
             shard.pause()
             shard.wait(asyncio.sleep(2 * TURN_S))
         shard.wait(last_step)
-        return holding.sequence
+        return owned.sequence
 
-    before = holding.sequence
+    before = owned.sequence
     with monkeypatch.context() as patch:
         patch.setattr(committer, "LINGER_S", 60.0)
         assert await local.on_shard(0, lambda shard: work(shard, asyncio.sleep(0))) == before
-    before = holding.sequence
-    landing = eventually(lambda: holding.sequence > before)
+    before = owned.sequence
+    landing = eventually(lambda: owned.sequence > before)
     assert await local.on_shard(0, lambda shard: work(shard, landing)) > before
 
 
@@ -212,7 +212,7 @@ async def test_a_shard_whose_batch_cannot_be_cut_holds_up_no_other(tmp_path, mon
     monkeypatch.setattr(controller, "JOBS", [])
     async with LocalCluster(tmp_path, shards=3) as local:
         first, broken, last = shards = [await local.shard(index) for index in range(3)]
-        broken.before_cut = fail
+        broken.before_batch = fail
         replies = asyncio.gather(*(add(shard, 1) for shard in shards), return_exceptions=True)
         outcomes = await asyncio.wait_for(replies, 30)
         assert isinstance(outcomes[1], Unavailable)

@@ -17,7 +17,7 @@ def test_an_overlay_reads_like_a_dictionary(tmp_path):
             overlay.set(key, None)
             model.pop(key, None)
         elif roll < 0.62 and len(in_flight) < 3:
-            in_flight.append(overlay.cut())
+            in_flight.append(overlay.take_writes())
         elif roll < 0.64 and in_flight:
             engine.write([(b"p" + key, value) for key, value in in_flight.pop(0).items()])
             overlay.landed()
@@ -44,10 +44,10 @@ def test_a_refreshed_row_is_made_once_for_a_commit_and_never_read_stale(tmp_path
     change(b"4")
     assert overlay.scan(b"a", b"z", 1, False) == [(b"k", b"4")]
     change(b"5"), change(b"6")
-    assert overlay.cut() == {b"k": b"6"}
+    assert overlay.take_writes() == {b"k": b"6"}
     change(b"7")
-    assert overlay.cut() == {b"k": b"7"}
-    assert overlay.cut() == {}
+    assert overlay.take_writes() == {b"k": b"7"}
+    assert overlay.take_writes() == {}
     assert made == [b"1", b"3", b"4", b"6", b"7"]
     engine.close()
 

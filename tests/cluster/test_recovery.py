@@ -49,7 +49,7 @@ async def archived(tmp_path, monkeypatch):
             if number == 10:
                 await controller.archiver._snapshot()
             if number % 10 == 0:
-                await controller.archiver._trim(controller.holding.sequence)
+                await controller.archiver._trim(controller.owned.sequence)
         local.running["w0"].worker.halt()
         yield local, controller.replica
 

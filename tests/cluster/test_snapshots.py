@@ -23,7 +23,7 @@ class Scene:
         self.local, self.chance = local, random.Random(1)
         self.engine = local.running["w0"].engine
         self.controller = local.running["w0"].worker.controllers[0]
-        self.archiver, self.holding = self.controller.archiver, self.controller.holding
+        self.archiver, self.owned = self.controller.archiver, self.controller.owned
 
     async def write(self, rows=1500):
         def work(shard):
@@ -33,7 +33,7 @@ class Scene:
 
         await self.local.on_shard(0, work)
         await self.local.call(ledger.put_note, "n", b"x")
-        await self.archiver._trim(self.holding.sequence)
+        await self.archiver._trim(self.owned.sequence)
 
     async def flush(self):
         await asyncio.to_thread(self.engine._flush, then_compact=False)
@@ -42,7 +42,7 @@ class Scene:
         engine = open_engine("rocksdb", self.local.directory / "copy", ALLOWANCE_BYTES)
         try:
             copy = Replica(0, engine, self.local.log, self.local.vault)
-            while copy.sequence != self.holding.sequence:
+            while copy.sequence != self.owned.sequence:
                 await copy.catch_up()
             return engine.scan(b"\0", b"\1", 10**6) == self.engine.scan(b"\0", b"\1", 10**6)
         finally:
@@ -75,13 +75,13 @@ async def test_a_large_snapshot_waits_for_the_files_and_is_not_read_on_the_loop(
     await scene.archiver._snapshot_if_due()
     assert scene.archiver.manifest.snapshot == first
 
-    flushed = scene.holding.sequence
+    flushed = scene.owned.sequence
     await scene.flush()
     await scene.write(rows=100)
     await scene.archiver._snapshot_if_due()
     manifest = scene.archiver.manifest
     assert len(manifest.snapshot) > 1
-    assert flushed <= manifest.snapshot_sequence < scene.holding.sequence
+    assert flushed <= manifest.snapshot_sequence < scene.owned.sequence
     assert await scene.restores_exactly()
 
 
@@ -90,7 +90,7 @@ async def test_files_that_are_old_or_gone_or_changing_do_no_harm(scene, trouble)
     await scene.write(rows=6000)
     await scene.flush()
     files = RocksFiles(str(scene.engine._home.data))
-    least = scene.holding.replica.sequence if trouble == "old" else 1
+    least = scene.owned.replica.sequence if trouble == "old" else 1
     await scene.write()
     put, link = scene.local.vault.put, Path(files.path).with_name("link")
     if trouble != "gone":
@@ -118,7 +118,7 @@ def delete_notes(shard):
 
 async def test_a_wanted_snapshot_lacks_rows_whose_deletion_was_not_yet_committed(scene):
     await scene.write()
-    shard, tick = scene.holding.shard, asyncio.Future()
+    shard, tick = scene.owned.shard, asyncio.Future()
     host_wants_commit, shard.host.wants_commit = shard.host.wants_commit, lambda _: None
 
     def work():
@@ -130,13 +130,13 @@ async def test_a_wanted_snapshot_lacks_rows_whose_deletion_was_not_yet_committed
     shard.host.wants_commit = host_wants_commit
     host_wants_commit(shard)
     await asyncio.gather(deleting, snapshot)
-    assert scene.archiver.manifest.snapshot_sequence == scene.holding.sequence
+    assert scene.archiver.manifest.snapshot_sequence == scene.owned.sequence
     assert scene.archiver.manifest.snapshot_bytes < 2000
 
 
 async def test_a_wanted_snapshot_that_fails_is_taken_again(scene, monkeypatch):
     async def fail(*_):
-        assert scene.holding.shard.local(archiver.Archived).is_shrinking
+        assert scene.owned.shard.local(archiver.Archived).is_shrinking
         raise Unavailable("The vault is away")
 
     await scene.write()
@@ -151,9 +151,9 @@ async def test_a_wanted_snapshot_that_fails_is_taken_again(scene, monkeypatch):
 
 async def test_a_new_owner_is_asked_to_replace_a_snapshot_of_rows_that_are_gone(scene, monkeypatch):
     async def is_wanted():
-        scene.holding.shard.wants_snapshot = False  # As on a new owner.
+        scene.owned.shard.wants_snapshot = False  # As on a new owner.
         await scene.local.call(shed_garbage, 0)
-        return scene.holding.shard.wants_snapshot
+        return scene.owned.shard.wants_snapshot
 
     monkeypatch.setattr("cairn.services.budget.recounting.REST_FACTOR", 0)
     monkeypatch.setattr("cairn.services.budget.owned.limits_of", lambda _: Limits(0, 0, 0))
@@ -175,7 +175,7 @@ async def test_large_rows_make_no_large_blob(scene, from_files):
     await scene.local.on_shard(0, write)
     await scene.flush()
     files = RocksFiles(str(scene.engine._home.data)) if from_files else None
-    snapshot = snapshots.Snapshot(scene.holding.replica, scene.holding.sequence)
+    snapshot = snapshots.Snapshot(scene.owned.replica, scene.owned.sequence)
     blobs = [decode_record(blob).values() async for blob in snapshot.blobs(files, 1)]
     assert max(sum(map(len, values)) for values in blobs) < 3 << 20
     assert sum(value.startswith(row) for values in blobs for value in values) == 200

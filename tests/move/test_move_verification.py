@@ -68,7 +68,7 @@ async def test_a_pin_keeps_the_snapshot_until_it_lapses(tmp_path):
         await local.log.commit([Change(put=[(directory.pin_key(0), b"%d" % expiry)])])
         await local.on_shard(0, fill)
         shard.wants_snapshot = True
-        written = local.running["w0"].worker.controllers[0].holding.sequence
+        written = local.running["w0"].worker.controllers[0].owned.sequence
         async with asyncio.timeout(30):
             while archiver.manifest.snapshot_sequence < written:
                 await asyncio.sleep(0.05)

@@ -59,10 +59,10 @@ async def test_a_reader_that_a_trim_passes_costs_no_log_and_no_vault_a_call(tmp_
         running = local.running["w0"]
         running.server.provide(inspection.Inspector(running.worker), *inspection.OFFERED)
         controller, old = running.worker.controllers[0], source.Source(None, local.cluster)
-        after = controller.holding.sequence
+        after = controller.owned.sequence
         await source.read_news.function(old, 0, after, "test")
         await local.call(add, "ada", 1)
-        controller.holding.recent.forget(controller.holding.sequence)
+        controller.owned.recent.forget(controller.owned.sequence)
         excerpt = await source.read_news.function(old, 0, after, "test")
         assert len(excerpt.records) == excerpt.head.sequence - after > 0
 

@@ -10,8 +10,8 @@ async def test_a_snapshot_that_overtakes_a_trim_leaves_no_hole_among_the_segment
     async with LocalCluster(tmp_path, shards=1, settings={"failover": {"timeout": "1s"}}) as local:
         await local.call(add, "a", 1)
         controller = local.running["w0"].worker.controllers[0]
-        archiver, holding, put = controller.archiver, controller.holding, local.vault.put
-        holding.shard.tasks.cancel()
+        archiver, owned, put = controller.archiver, controller.owned, local.vault.put
+        owned.shard.tasks.cancel()
 
         async def put_while_a_snapshot_is_taken(name, data):
             local.vault.put = put
@@ -21,10 +21,10 @@ async def test_a_snapshot_that_overtakes_a_trim_leaves_no_hole_among_the_segment
 
         await local.call(add, "a", 1)
         local.vault.put = put_while_a_snapshot_is_taken
-        await archiver._trim(holding.sequence)
-        await archiver._trim(holding.sequence)
+        await archiver._trim(owned.sequence)
+        await archiver._trim(owned.sequence)
         await local.call(add, "a", 1)
-        await archiver._trim(holding.sequence)
+        await archiver._trim(owned.sequence)
 
         manifest = archiver.manifest
         assert [segment.first for segment in manifest.segments] == [manifest.snapshot_sequence + 1]

@@ -167,9 +167,9 @@ class LocalCluster:
         async with asyncio.timeout(60):
             while True:
                 for running in self.running.values():
-                    holding = running.worker.controllers[index].holding
-                    if holding and running.worker.has_lease():
-                        return holding.shard
+                    owned = running.worker.controllers[index].owned
+                    if owned and running.worker.has_lease():
+                        return owned.shard
                 await asyncio.sleep(0.02)
 
     async def on_shard(self, key, work):

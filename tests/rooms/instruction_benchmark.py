@@ -101,7 +101,7 @@ class Owner:
             self.shard.start(Call(work, lambda value, error: results.append((value, error))))
         while len(results) < len(works):
             await asyncio.sleep(0)
-            batch = self.shard.cut()
+            batch = self.shard.take_batch()
             self.rows += len(writes := batch.writes)
             self.record_bytes += len(encode_record(writes))
             self.engine.write([(b"\0" + key, writes[key]) for key in sorted(writes)])

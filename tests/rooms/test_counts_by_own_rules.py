@@ -12,7 +12,7 @@ from cairn.rooms.notifications import mentions, verdicts
 from cairn.rooms.sync.catch_up import count_unread
 from cairn.rooms.views.default_rules import default_rules
 from cairn.rooms.views.news import Viewer
-from cairn.rooms.views.push_rules import HIGHLIGHT, Occasion, level_of, rules_of
+from cairn.rooms.views.push_rules import HIGHLIGHT, Occasion, loudness_of, rules_of
 from tests.rigs.migrations import migrate_again
 from tests.rooms.room_rig import ADA, BEN, new_room
 
@@ -81,7 +81,7 @@ def expected(viewer, said):
     for entry, thread in said:
         if entry.event.sender not in viewer.ignored:
             occasion = Occasion(client_event(entry.event), 4, entry.event.sender == ADA)
-            level = level_of(rules_of(BEN, viewer.rules).actions(occasion))
+            level = loudness_of(rules_of(BEN, viewer.rules).actions(occasion))
             counts.update({(thread, 0): bool(level), (thread, 1): level == HIGHLIGHT})
     return +counts
 

@@ -5,7 +5,7 @@ import random
 import pytest
 
 from cairn.rooms.compaction.cutting import choose_cut, make_cut
-from cairn.rooms.history import leaves
+from cairn.rooms.history import page_cache
 from cairn.rooms.history import relations as reading  # noqa: F401
 from cairn.rooms.history.pages import Walk, read_messages, read_pages_ahead
 from cairn.rooms.views.filters import EVERYTHING, EventFilter
@@ -67,9 +67,9 @@ def stir(room, rng):
 
 @pytest.mark.parametrize("seed", range(4))
 def test_shared_pages_are_those_that_each_reader_would_get_alone(on_shard, monkeypatch, seed):
-    monkeypatch.setattr(leaves, "LEAF_SLOTS", 8)
-    shared, print_of = [], leaves.print_of
-    monkeypatch.setattr(leaves, "print_of", lambda *given: shared.append(1) or print_of(*given))
+    monkeypatch.setattr(page_cache, "LEAF_SLOTS", 8)
+    shared, print_of = [], page_cache.print_of
+    monkeypatch.setattr(page_cache, "print_of", lambda *given: shared.append(1) or print_of(*given))
 
     def work(shard):
         room, rng = new_room(shard), random.Random(seed)
@@ -108,7 +108,7 @@ def test_a_gap_is_read_twice_however_many_members_fill_it(on_shard):
             counts.append(len(read))
             read.clear()
         assert min(counts[:2]) >= 1000
-        assert max(counts[2:]) < 4 * leaves.LEAF_SLOTS
+        assert max(counts[2:]) < 4 * page_cache.LEAF_SLOTS
 
     on_shard(work)
 
@@ -133,6 +133,6 @@ def test_a_gap_up_to_a_token_is_shared_from_its_first_reader(on_shard, is_read_a
         read, entry = [], room.events.entry
         room.events.entry = lambda number: read.append(number) or entry(number)
         assert len(fill(LOCALS[1])) == 1000
-        assert len(read) < 4 * leaves.LEAF_SLOTS
+        assert len(read) < 4 * page_cache.LEAF_SLOTS
 
     on_shard(work)

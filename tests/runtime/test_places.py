@@ -7,10 +7,10 @@ from contextlib import asynccontextmanager, suppress
 import pytest
 
 from cairn.protocol.errors import MatrixError
-from cairn.runtime.holding import holding
 from cairn.runtime.memory import MemoryClass
 from cairn.runtime.parties import act_for, party
 from cairn.runtime.places import Places
+from cairn.runtime.reserved import reserved
 from cairn.runtime.shared_work import SharedWork
 from tests.rigs.waiting import eventually
 
@@ -125,7 +125,7 @@ async def test_hang_ups_at_any_step_lose_no_place_and_fail_nobody_else(seed):
 async def test_held_memory_goes_to_a_lighter_party_once_it_lapses_and_an_equal_one_waits():
     @asynccontextmanager
     async def take():
-        async with holding(memory, party(), 10, 60) as hold:
+        async with reserved(memory, party(), 10, 60) as hold:
             holds.append(hold)
             yield
 

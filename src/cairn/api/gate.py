@@ -50,7 +50,7 @@ from cairn.runtime.abandonment import (
 )
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
-from cairn.runtime.holding import evictable
+from cairn.runtime.reserved import evictable
 
 T = TypeVar("T")
 

@@ -18,9 +18,9 @@ from cairn.net.http.server import HttpServer
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.abandonment import abandoned_if
 from cairn.runtime.clock import monotonic_s
-from cairn.runtime.holding import evictable
 from cairn.runtime.memory import MIB
 from cairn.runtime.places import CLIENT_PATIENCE_S
+from cairn.runtime.reserved import evictable
 from cairn.services.signon.settings import TOKEN_PATH
 
 LONG_POLL = "/sync"

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 from cairn.cluster import directory
 from cairn.cluster.client import Cluster
-from cairn.cluster.commit.holding import Holding
+from cairn.cluster.commit.owned_shard import OwnedShard
 from cairn.cluster.directory import Head, View
 from cairn.cluster.worker import Worker
 from cairn.move.state import TENURES, parse_head
@@ -27,12 +27,12 @@ class MarkedHeads:
 
     def __init__(self, worker: Worker) -> None:
         self.worker = worker
-        self.noted: list[tuple[Holding, bytes | None]] = []
+        self.noted: list[tuple[OwnedShard, bytes | None]] = []
         marker.on_rise.append(self._note)
 
     def _note(self) -> None:
-        holdings = [controller.holding for controller in self.worker.controllers]
-        self.noted = [(holding, holding.head) for holding in holdings if holding]
+        owned_shards = [controller.owned for controller in self.worker.controllers]
+        self.noted = [(owned, owned.head) for owned in owned_shards if owned]
 
 
 @remote("backup.read_marked_heads")
@@ -41,9 +41,9 @@ async def read_marked_heads(heads: MarkedHeads, number: int) -> dict[int, tuple[
     if number != marker.number or not heads.worker.has_lease():
         raise Unavailable("The worker has no heads for this marker")
     return {
-        holding.shard.index: (holding.tenure, parse_head(head))
-        for holding, head in heads.noted
-        if holding.shard.is_open
+        owned.shard.index: (owned.tenure, parse_head(head))
+        for owned, head in heads.noted
+        if owned.shard.is_open
     }
 
 

@@ -22,10 +22,11 @@ from cairn.cluster.admission_queue import (
 )
 from cairn.cluster.client import Cluster, decode_call
 from cairn.cluster.commit.committer import Committer
-from cairn.cluster.commit.holding import Holding
 from cairn.cluster.commit.ledger_links import REVIEW_INTERVAL_S
 from cairn.cluster.commit.ledger_writer import LedgerWriter
+from cairn.cluster.commit.owned_shard import OwnedShard
 from cairn.cluster.commit.proxy import ProxyRoute
+from cairn.cluster.connection_fence import ConnectionFence
 from cairn.cluster.directory import WorkerInfo
 from cairn.cluster.levels import NEWEST_LEVEL
 from cairn.cluster.ownership.agreed_time import AgreedTime
@@ -35,7 +36,6 @@ from cairn.cluster.ownership.heartbeat import BEAT_INTERVAL_S, Heartbeat
 from cairn.cluster.ownership.load_report import LoadMeter
 from cairn.cluster.ownership.viewing import Viewpoint, current_view
 from cairn.cluster.relay import Relay
-from cairn.cluster.roll_call import RollCall
 from cairn.cluster.settings import Seconds, Section, Settings
 from cairn.cluster.shard.operations import OPERATIONS, Operation
 from cairn.cluster.shard.position_tags import (
@@ -119,7 +119,7 @@ class Worker:
         self._engine = engine
         self._ledger_addresses = ledgers
         self._proxy = ProxyRoute(log, dialer, supervisor_of)
-        self._ledgers = LedgerWriter(log, self.cluster, ledgers, self._holdings)
+        self._ledgers = LedgerWriter(log, self.cluster, ledgers, self._owned_shards)
         self._committer = Committer(log, self._proxy, self._ledgers)
         self._heartbeat = Heartbeat(
             identity.name, log, self._proxy, self.cluster, self._note_absence
@@ -152,7 +152,7 @@ class Worker:
             self.beat,
         )
         self._queues = {kind: CallQueue(kind) for kind in (INGEST, READS, FIRST_WRITES)}
-        self._roll_call = RollCall(self._start_early_calls)
+        self._connection_fence = ConnectionFence(self._start_early_calls)
         self._meter = LoadMeter()
         self._time = AgreedTime(identity.node)
         self.steady_clocks = SteadyClocks(identity.node)
@@ -247,9 +247,9 @@ class Worker:
         return elapsed_s() < self._heartbeat.lease_end
 
     def wants_commit(self, shard: Shard) -> None:
-        holding = self.controllers[shard.index].holding
-        if shard.is_open and holding and holding.may_commit:
-            self._committer.add(holding)
+        owned = self.controllers[shard.index].owned
+        if shard.is_open and owned and owned.may_commit:
+            self._committer.add(owned)
 
     def give_up(self, shard: Shard, error: BaseException) -> None:
         if shard.is_open:
@@ -258,18 +258,18 @@ class Worker:
             self.controllers[shard.index].close()
 
     def _has_shards_to_hand_over(self) -> bool:
-        return any(controller.holding for controller in self.controllers) and any(
+        return any(controller.owned for controller in self.controllers) and any(
             not worker.is_draining and worker.name != self.identity.name
             for worker in self.cluster.view.workers.values()
         )
 
     async def _tick(self) -> None:
         now = monotonic_s()
-        for holding in self._holdings():
-            holding.shard.local(Timetable).tick(now)
+        for owned in self._owned_shards():
+            owned.shard.local(Timetable).tick(now)
 
-    def _holdings(self) -> list[Holding]:
-        return [controller.holding for controller in self.controllers if controller.holding]
+    def _owned_shards(self) -> list[OwnedShard]:
+        return [controller.owned for controller in self.controllers if controller.owned]
 
     def _close_shards(self) -> None:
         for controller in self.controllers:
@@ -303,7 +303,7 @@ class Worker:
             callback()
         self._proxy.follow(view)
         if len(view.workers) > 1:
-            shards = [holding.shard for holding in self._holdings()]
+            shards = [owned.shard for owned in self._owned_shards()]
             self._meter.review(shards, self._heartbeat.work, view)
         for controller in self.controllers:
             if controller.index not in self._heartbeat.handing_over:
@@ -324,7 +324,7 @@ class Worker:
             timeout_s=float(self.settings.of(FailoverSettings).timeout),
             is_draining=self._is_draining or self._gives_way or is_spared,
             warm=[controller.index for controller in self.controllers if controller.is_warm],
-            serving={holding.shard.index: holding.sequence for holding in self._holdings()},
+            serving={owned.shard.index: owned.sequence for owned in self._owned_shards()},
             fronts=self._viewpoint.recent_fronts(),
             demands=self._viewpoint.demands(),
             shut_in=self._viewpoint.shut_in(),
@@ -359,8 +359,8 @@ class Worker:
         return is_settling
 
     def _shard_at(self, index: int) -> Shard | None:
-        holding = self.controllers[index].holding
-        return holding.shard if holding else None
+        owned = self.controllers[index].owned
+        return owned.shard if owned else None
 
     def _handler_of(self, operation: Operation[Any, Any]) -> Handler:
         policy = HELD.get(operation.name)
@@ -378,7 +378,7 @@ class Worker:
 
     def _start_early_calls(self) -> None:
         for controller in self.controllers:
-            if controller.holding:
+            if controller.owned:
                 controller.early_calls.start()
 
     def _start_call(
@@ -392,18 +392,18 @@ class Worker:
     ) -> tuple[Shard, Call] | None:
         envelope = decode_call(body)
         index, call_id = envelope.shard, envelope.call_id
-        holding = (controller := self.controllers[index]).holding
-        if holding is None:
+        owned = (controller := self.controllers[index]).owned
+        if owned is None:
             is_early = bool(number) and controller.should_serve()
         else:
-            is_early = not self._roll_call.is_present(caller, controller.opened_at)
+            is_early = not self._connection_fence.is_present(caller, controller.opened_at)
         if is_early and self.has_lease():
             controller.early_calls.add(self._handler_of(operation), caller, number, body)
             return None
-        if holding is None or not self.has_lease():
+        if owned is None or not self.has_lease():
             controller.point_to_owner(caller)
             raise Unavailable(f"Shard {index} is not served here")
-        shard, args = holding.shard, operation.decode_arguments(envelope.arguments)
+        shard, args = owned.shard, operation.decode_arguments(envelope.arguments)
 
         def work() -> Raw:
             try:

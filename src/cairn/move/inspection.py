@@ -7,7 +7,7 @@ from xxhash import xxh3_128_digest
 
 from cairn.cluster.commit.archiver import Archiver
 from cairn.cluster.commit.ensembles import CHUNK_RECORDS
-from cairn.cluster.commit.holding import Holding
+from cairn.cluster.commit.owned_shard import OwnedShard
 from cairn.cluster.commit.replica import ROWS_PER_SLICE, Replica
 from cairn.cluster.directory import Head, Manifest, Tenure, decode
 from cairn.cluster.shard.blobs import CATALOGUE, Staging
@@ -86,15 +86,11 @@ class Inspector:
         self.digesting = asyncio.Lock()
         self._worker = worker
 
-    def owned(self, index: int) -> tuple[Holding, Archiver]:
+    def owned(self, index: int) -> tuple[OwnedShard, Archiver]:
         controller = self._worker.controllers[index]
-        if (
-            controller.holding is None
-            or controller.archiver is None
-            or not self._worker.has_lease()
-        ):
+        if controller.owned is None or controller.archiver is None or not self._worker.has_lease():
             raise Unavailable(f"Shard {index} is not served here")
-        return controller.holding, controller.archiver
+        return controller.owned, controller.archiver
 
 
 @remote("move.digest_pages")
@@ -105,10 +101,10 @@ async def digest_pages(inspector: Inspector, index: int, start: bytes) -> list[P
     deadline, spent_s = monotonic_s() + DIGESTING_S, 0.0
     while following is not None and monotonic_s() < deadline and spent_s < DIGESTING_CPU_S:
         async with inspector.digesting:
-            holding, began, used_s = inspector.owned(index)[0], monotonic_s(), cpu_s()
-            digest, following = digest_page(holding.replica, following)
+            owned, began, used_s = inspector.owned(index)[0], monotonic_s(), cpu_s()
+            digest, following = digest_page(owned.replica, following)
             spent_s += cpu_s() - used_s
-            pages.append(Page(holding.sequence, digest))
+            pages.append(Page(owned.sequence, digest))
             await asyncio.sleep((monotonic_s() - began) * REST_PER_WORK)
     return pages
 
@@ -119,31 +115,31 @@ async def read_tail(inspector: Inspector, index: int, after: int, reader: str = 
 
     There are none if the first of them has left the owner's memory, for the log or the vault.
     """
-    holding, archiver = inspector.owned(index)
+    owned, archiver = inspector.owned(index)
     if reader:
-        holding.recent.keep_for(reader, after)
+        owned.recent.keep_for(reader, after)
     return Excerpt(
-        parse_head(holding.head),
+        parse_head(owned.head),
         archiver.manifest,
-        holding.recent.after(after, CHUNK_RECORDS) or [],
-        decode(holding.tenure, type=Tenure).incarnation,
-        sorted(holding.shard.local(Staging).names),
+        owned.recent.after(after, CHUNK_RECORDS) or [],
+        decode(owned.tenure, type=Tenure).incarnation,
+        sorted(owned.shard.local(Staging).names),
     )
 
 
 @remote("move.take_inventory")
 async def take_inventory(inspector: Inspector, index: int) -> Inventory:
-    holding, archiver = inspector.owned(index)
-    staged = holding.shard.local(Staging).names
-    return Inventory(holding.sequence, sorted(staged), sorted(archiver.manifest.blobs()))
+    owned, archiver = inspector.owned(index)
+    staged = owned.shard.local(Staging).names
+    return Inventory(owned.sequence, sorted(staged), sorted(archiver.manifest.blobs()))
 
 
 @remote("move.measure_shard")
 async def measure_shard(inspector: Inspector, index: int) -> Size:
-    holding, archiver = inspector.owned(index)
-    manifest, catalogue = archiver.manifest, await read_catalogue(holding.replica)
+    owned, archiver = inspector.owned(index)
+    manifest, catalogue = archiver.manifest, await read_catalogue(owned.replica)
     archived = manifest.snapshot_bytes + manifest.segment_bytes()
-    return Size(archived, sum(catalogue.values()), held_by_class(holding.shard))
+    return Size(archived, sum(catalogue.values()), held_by_class(owned.shard))
 
 
 OFFERED = (digest_pages, read_tail, take_inventory, measure_shard)

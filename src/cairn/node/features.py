@@ -116,7 +116,7 @@ FEATURES = {
     "serving and moving": (
         "api.client.discovery",
         "api.gate",
-        "api.holding",
+        "api.queue_policy",
         "api.serving",
     ),
     "moving in from Synapse": (

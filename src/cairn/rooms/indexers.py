@@ -9,7 +9,7 @@ from cairn.rooms.actions import cancelled_invites, heirs, listings
 from cairn.rooms.compaction import lapsing
 from cairn.rooms.ephemeral import companions, presence, receipts, typists
 from cairn.rooms.gaps import doubts
-from cairn.rooms.history import handed, leaves, listing, spans, trails
+from cairn.rooms.history import handed, listing, page_cache, spans, trails
 from cairn.rooms.inbox import ordering
 from cairn.rooms.membership import roll_calls, withdrawals
 from cairn.rooms.notifications import (
@@ -79,7 +79,7 @@ _indexers.moved.indexers[:0] = [
 ]
 _indexers.redacted.indexers[:0] = [
     relations.remove_relation,
-    leaves.forget_redacted,
+    page_cache.forget_redacted,
     unread.forget_redacted,
     tallies.forget_redacted,
     verdicts.forget_redacted,

@@ -1,6 +1,6 @@
 """On whose behalf code runs: a member, a remote server, or else an address.
 
-Whatever the code holds across a wait counts against that party. See `places` and `holding`.
+Whatever the code holds across a wait counts against that party. See `places` and `reserved`.
 """
 
 from collections import Counter

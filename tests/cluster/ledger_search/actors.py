@@ -26,7 +26,7 @@ from cairn.cluster.commit import (
     ledger_service,
     ledger_writer,
 )
-from cairn.cluster.commit.holding import Holding
+from cairn.cluster.commit.owned_shard import OwnedShard
 from cairn.cluster.directory import Head, Tenure, View
 from cairn.net.rpc.connection import pack
 from cairn.runtime.errors import Unavailable
@@ -258,7 +258,7 @@ class Worker:
 
     def __init__(self, epoch, nodes, script, clock):
         self.epoch, self.is_open, self.host, self.vault = epoch, False, self, None
-        self.wire, self.tasks, self.holding = Wire(), Tasks(), None
+        self.wire, self.tasks, self.owned = Wire(), Tasks(), None
         self.batch, self.store = SimpleNamespace(replies=[1]), SimpleNamespace(pending=False)
         self.local = defaultdict(lambda: SimpleNamespace(names=[])).__getitem__
         self.acknowledged, self.script = [], list(script)
@@ -269,7 +269,7 @@ class Worker:
             self.wire,
             self._cluster,
             lambda: {node: node for node in nodes},
-            lambda: [self.holding] if self.is_open else [],
+            lambda: [self.owned] if self.is_open else [],
         )
         self._committer = committer.Committer(self.wire, self.wire, self.writer)
         self._committer._cadence.spacing_s = lambda *_: 0.0
@@ -284,8 +284,8 @@ class Worker:
         stored, manifest = await read_keys(self.wire, *keys)
         head = directory.decode(stored, type=Head) if stored else Head()
         self.digest = head.digest
-        self.holding = Holding(self, self, tenure, stored, head.sequence)
-        self._archiver = archiver.Archiver(self.holding, self.wire, manifest)
+        self.owned = OwnedShard(self, self, tenure, stored, head.sequence)
+        self._archiver = archiver.Archiver(self.owned, self.wire, manifest)
         self._archiver._put = self._put_in_vault
         self.local(archiver.Staging).names = set()
         self.is_open = True
@@ -304,16 +304,16 @@ class Worker:
         action = self.script.pop(0)
         if action == "write":
             self.store.pending = True
-            self._committer.add(self.holding)
+            self._committer.add(self.owned)
         elif action == "trim":
-            if self.holding.sequence > self._archiver.manifest.trimmed:
-                self._chore = self.tasks.spawn(self._archiver._trim(self.holding.sequence))
+            if self.owned.sequence > self._archiver.manifest.trimmed:
+                self._chore = self.tasks.spawn(self._archiver._trim(self.owned.sequence))
         elif action == "prepare":
-            self._chore = self.tasks.spawn(ledger_writer.copy_to_log(self.wire, self.holding))
+            self._chore = self.tasks.spawn(ledger_writer.copy_to_log(self.wire, self.owned))
         elif action == "leave":
             self.is_open = False
             self.tasks.cancel()
-            self.tasks.spawn(ledger_writer.leave_ledgers(self.wire, self.holding))
+            self.tasks.spawn(ledger_writer.leave_ledgers(self.wire, self.owned))
         else:
             self._clock.now += 2 * ledger_writer.COPYING_S
             if action == "copy":
@@ -324,14 +324,14 @@ class Worker:
     def state(self, answers):
         """Workers are taken as equal if these agree, in whatever order the answers came."""
         memory = [len(self.script), self.is_open, self.store.pending, frozenset(answers)]
-        if holding := self.holding:
-            for attempt in holding.in_flight:
+        if owned := self.owned:
+            for attempt in owned.in_flight:
                 previous = attempt.previous_head
                 parent = directory.decode(previous, type=Head).digest if previous else 0
                 PARENTS[attempt.entry.digest] = parent
-            crews = holding.crew, self.writer.crew, self.writer._offered
-            memory += [holding.ensemble, holding.logged_head, holding.logged_sequence]
-            memory += [len(holding.in_flight)]
+            crews = owned.crew, self.writer.crew, self.writer._offered
+            memory += [owned.ensemble, owned.logged_head, owned.logged_sequence]
+            memory += [len(owned.in_flight)]
             memory += [
                 crew and tuple((link.node, link.boot, link._has_failed) for link in crew.links)
                 for crew in crews
@@ -339,7 +339,7 @@ class Worker:
         pending = tuple(call for call, _ in self.wire.pending)
         return WorkerState(pending, self.next_action, tuple(self.acknowledged), tuple(memory))
 
-    def cut(self):
+    def take_batch(self):
         if not self.store.pending:
             return None
         self.store.pending, self._written = False, self._written + 1

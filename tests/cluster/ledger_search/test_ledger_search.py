@@ -141,7 +141,7 @@ def a_restart_keeps_its_boot(monkeypatch):
 
 
 def a_new_member_gets_no_old_records(monkeypatch):
-    monkeypatch.setattr("cairn.cluster.commit.holding.Holding.unlogged", lambda self: [])
+    monkeypatch.setattr("cairn.cluster.commit.owned_shard.OwnedShard.unlogged", lambda self: [])
 
 
 def releasing_one_record_too_many(monkeypatch):
@@ -162,17 +162,17 @@ def a_deposed_owner_may_enrol(monkeypatch):
 
 
 def a_prepared_owner_leaves_without_its_last_records(monkeypatch):
-    def leave(log, holding):
-        return ensembles.dissolve(log, 0, holding.tenure, holding.ensemble, holding.logged_head, [])
+    def leave(log, owned):
+        return ensembles.dissolve(log, 0, owned.tenure, owned.ensemble, owned.logged_head, [])
 
     monkeypatch.setattr(ledger_writer, "leave_ledgers", leave)
 
 
 def records_in_flight_count_as_copied(monkeypatch):
-    async def copy(log, holding):
-        await copy_to_log(log, holding)
-        if holding.in_flight:
-            holding.logged_sequence = holding.in_flight[-1].entry.sequence
+    async def copy(log, owned):
+        await copy_to_log(log, owned)
+        if owned.in_flight:
+            owned.logged_sequence = owned.in_flight[-1].entry.sequence
 
     copy_to_log = ledger_writer.copy_to_log
     monkeypatch.setattr(ledger_writer, "copy_to_log", copy)

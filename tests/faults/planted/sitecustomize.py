@@ -51,7 +51,7 @@ def late_news():
 def no_fencing():
     """A deposed owner answers, and commits, for as long as it has not heard of its successor."""
     from cairn.cluster import directory, worker
-    from cairn.cluster.commit import holding
+    from cairn.cluster.commit import owned_shard
     from cairn.storage.ledger import Ledger
 
     def read_without_fencing(self, *args):
@@ -62,9 +62,9 @@ def no_fencing():
     def guard_only_the_head(self):
         """Without that guard a late commit can fork the log, and the shard never opens again."""
         head = (directory.head_key(self.entry.shard), self.previous_head)
-        return holding.Change([head], change(self).put)
+        return owned_shard.Change([head], change(self).put)
 
-    change, holding.Attempt.change = holding.Attempt.change, guard_only_the_head
+    change, owned_shard.Attempt.change = owned_shard.Attempt.change, guard_only_the_head
     fence, Ledger.fence = Ledger.fence, read_without_fencing
     worker.Worker.has_lease = lambda self: True
     worker.CUT_OFF_S = float("inf")

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from cairn.cluster import directory
 from cairn.cluster.budget.reservations import scratch_space
 from cairn.cluster.commit.ensembles import head_at
-from cairn.cluster.commit.holding import Holding
+from cairn.cluster.commit.owned_shard import OwnedShard
 from cairn.cluster.commit.records import encode_segment
 from cairn.cluster.commit.replica import RECORDS_PER_READ
 from cairn.cluster.commit.snapshots import Snapshot
@@ -59,14 +59,14 @@ class Archived:
 
 
 class Archiver:
-    def __init__(self, holding: Holding, log: Log, manifest: bytes | None) -> None:
+    def __init__(self, owned: OwnedShard, log: Log, manifest: bytes | None) -> None:
         self.manifest = directory.decode(manifest, type=Manifest) if manifest else Manifest()
-        self._holding = holding
-        self._shard = holding.shard
-        self._vault = holding.shard.host.vault
+        self._owned = owned
+        self._shard = owned.shard
+        self._vault = owned.shard.host.vault
         self._log = log
         self._stored_manifest = manifest
-        self._recent_heads = deque([holding.sequence], STANDBY_GRACE_TICKS + 1)
+        self._recent_heads = deque([owned.sequence], STANDBY_GRACE_TICKS + 1)
         self._segment_due = 0.0
         self._watch: tuple[int, Callable[[], Files | None]] | None = None
         """While a snapshot waits for the engine's files: the sequence that they must reach."""
@@ -90,22 +90,22 @@ class Archiver:
         timetable.add(tend_in_step, UPKEEP_INTERVAL_S / 4)
 
     def _has_untrimmed(self) -> bool:
-        return self._holding.sequence > self.manifest.trimmed
+        return self._owned.sequence > self.manifest.trimmed
 
     async def _trim_if_due(self) -> None:
-        host, holding = self._shard.host, self._holding
-        self._recent_heads.append(holding.sequence)
+        host, owned = self._shard.host, self._owned
+        self._recent_heads.append(owned.sequence)
         share = int(host.budget_bytes * LOG_SHARE_OF_BUDGET) // host.shard_count
-        is_urgent = holding.is_trim_urgent or self._log.is_crowded()
+        is_urgent = owned.is_trim_urgent or self._log.is_crowded()
         is_due = (
-            holding.logged_bytes > min(max(share, MIN_SEGMENT_BYTES), MAX_SEGMENT_BYTES)
-            or holding.sequence - self.manifest.trimmed > SEGMENT_MAX_RECORDS
+            owned.logged_bytes > min(max(share, MIN_SEGMENT_BYTES), MAX_SEGMENT_BYTES)
+            or owned.sequence - self.manifest.trimmed > SEGMENT_MAX_RECORDS
             or monotonic_s() > self._segment_due
             or self.manifest.trimmed < self.manifest.snapshot_sequence
             or is_urgent
         )
         if is_due:
-            through = holding.sequence if is_urgent else self._recent_heads[0]
+            through = owned.sequence if is_urgent else self._recent_heads[0]
             while self.manifest.trimmed < through:
                 await self._trim(through)
             self._segment_due = monotonic_s() + SEGMENT_MAX_AGE_S
@@ -124,16 +124,16 @@ class Archiver:
             if last > self.manifest.snapshot_sequence:
                 await self._put(names, encode_segment(records))
                 segments.append(Segment(names[0], first, last, size))
-            async with self._holding.changing:
+            async with self._owned.changing:
                 # A snapshot may have overtaken this segment. Listing it then would leave a hole.
                 covered = self.manifest.snapshot_sequence
                 segments = [s for s in self.manifest.segments + segments if s.last > covered]
                 await self._publish(replace(self.manifest, segments=segments, trimmed=last))
-        self._holding.logged_bytes = max(0, self._holding.logged_bytes - size)
-        self._holding.recent.forget(last)
+        self._owned.logged_bytes = max(0, self._owned.logged_bytes - size)
+        self._owned.recent.forget(last)
 
     async def _read(self, after: int, most: int) -> list[bytes]:
-        if records := self._holding.recent.after(after, most):
+        if records := self._owned.recent.after(after, most):
             return records
         span = directory.records_after(self._shard.index, after, min(most, RECORDS_PER_READ))
         (rows,) = await self._log.read([span])
@@ -150,7 +150,7 @@ class Archiver:
             least_sequence, files = watch[0], watch[1]()
         if (files or not watch) and not await self._is_pinned():
             most = self.manifest.snapshot_bytes + self.manifest.segment_bytes()
-            async with scratch_space(self._shard, most + self._holding.logged_bytes) as has_room:
+            async with scratch_space(self._shard, most + self._owned.logged_bytes) as has_room:
                 if has_room:
                     if self._shard.wants_snapshot:
                         await self._snapshot_as_wanted()
@@ -176,7 +176,7 @@ class Archiver:
         if not is_large or self._is_snapshot_urgent():
             return None
         if self._watch is None and (poll := self._shard.store.engine.watch_files()):
-            self._watch = self._holding.sequence, poll
+            self._watch = self._owned.sequence, poll
         return self._watch
 
     async def _delete_condemned(self) -> None:
@@ -189,7 +189,7 @@ class Archiver:
         """When the segments outgrow the snapshot, or later where disk is plentiful."""
         manifest = self.manifest
         spare = min(manifest.snapshot_bytes + MAX_SEGMENT_BYTES, self._spare_bytes())
-        return self._holding.sequence > manifest.snapshot_sequence and (
+        return self._owned.sequence > manifest.snapshot_sequence and (
             manifest.segment_bytes() > manifest.snapshot_bytes + spare or self._is_snapshot_urgent()
         )
 
@@ -214,13 +214,13 @@ class Archiver:
         return int(await read_key(self._log, directory.pin_key(self._shard.index)) or 0) > now_ms()
 
     async def _snapshot(self, files: Files | None = None, least_sequence: int = 0) -> None:
-        snapshot, stored = Snapshot(self._holding.replica, self._holding.sequence), 0
+        snapshot, stored = Snapshot(self._owned.replica, self._owned.sequence), 0
         self._watch = None
         with self._staged() as names:
             async for blob in snapshot.blobs(files, least_sequence):
                 stored += await self._put(names, blob)
             sequence, digest = snapshot.sequence, snapshot.digest
-            async with self._holding.changing:
+            async with self._owned.changing:
                 later = [segment for segment in self.manifest.segments if segment.last > sequence]
                 await self._publish(
                     Manifest(
@@ -235,12 +235,12 @@ class Archiver:
             directory.record_key(index, self.manifest.trimmed),
             directory.record_key(index, manifest.trimmed + 1),
         )
-        guards = [(directory.tenure_key(index), self._holding.tenure), (key, self._stored_manifest)]
-        rows, holding, head = [(key, value)], self._holding, None
-        if holding.ensemble is not None and manifest.trimmed > holding.logged_sequence:
+        guards = [(directory.tenure_key(index), self._owned.tenure), (key, self._stored_manifest)]
+        rows, owned, head = [(key, value)], self._owned, None
+        if owned.ensemble is not None and manifest.trimmed > owned.logged_sequence:
             # The head frees the ledgers' copies.
-            head = head_at(next(holding.recent.entries_after(manifest.trimmed - 1)))
-            guards.append((directory.head_key(index), holding.logged_head))
+            head = head_at(next(owned.recent.entries_after(manifest.trimmed - 1)))
+            guards.append((directory.head_key(index), owned.logged_head))
             rows.append((directory.head_key(index), head))
         change = Change(guards, rows, [trimmed])
         if not await directory.commit_for_certain(self._log, change):
@@ -248,7 +248,7 @@ class Archiver:
             self._shard.host.give_up(self._shard, deposed)
             raise deposed
         if head is not None:
-            holding.logged_head, holding.logged_sequence = head, manifest.trimmed
+            owned.logged_head, owned.logged_sequence = head, manifest.trimmed
         self._shard.local(Condemned).names += self.manifest.blobs() - manifest.blobs()
         self.manifest, self._stored_manifest = manifest, value
         self._shard.local(Archived).manifest = manifest

@@ -18,9 +18,9 @@ from math import inf
 
 from cairn.cluster import directory
 from cairn.cluster.commit.ensembles import head_at
-from cairn.cluster.commit.holding import Attempt, Holding
 from cairn.cluster.commit.ledger_links import Crew
 from cairn.cluster.commit.ledger_writer import LedgerWriter, outcomes_of
+from cairn.cluster.commit.owned_shard import Attempt, OwnedShard
 from cairn.cluster.commit.proxy import ProxyRoute
 from cairn.cluster.commit.records import encode_record
 from cairn.cluster.commit.replica import extend_digest
@@ -64,7 +64,7 @@ class Committer:
         self._ledgers = ledgers
         self._log = log
         self._proxy = proxy
-        self._waiting: dict[int, Holding] = {}
+        self._waiting: dict[int, OwnedShard] = {}
         self._cadence = Cadence()
         self._last_start = self._cycle_s = 0.0
         self._wanted_at = inf
@@ -77,9 +77,9 @@ class Committer:
         self._timer: asyncio.Handle | None = None
         self._tasks = Tasks()
 
-    def add(self, holding: Holding) -> None:
-        shard = holding.shard
-        self._waiting[shard.index] = holding
+    def add(self, owned: OwnedShard) -> None:
+        shard = owned.shard
+        self._waiting[shard.index] = owned
         if self._is_needed:
             return
         if shard.batch.replies or shard.store.pending_bytes > FULL_ROUND_BYTES:
@@ -138,20 +138,20 @@ class Committer:
         size = 0
         waiting, self._waiting = self._waiting, {}
         self._wanted_at, self._is_needed = inf, False
-        for index, holding in waiting.items():
-            shard = holding.shard
+        for index, owned in waiting.items():
+            shard = owned.shard
             if not shard.is_open:
                 continue
-            if holding.in_flight and not shard.store.pending:
-                self._waiting[index], self._awaits_landing = holding, True
+            if owned.in_flight and not shard.store.pending:
+                self._waiting[index], self._awaits_landing = owned, True
             elif size > FULL_ROUND_BYTES:
-                self._waiting[index] = holding
+                self._waiting[index] = owned
                 self._is_needed, self._wanted_at = True, monotonic_s()
-            elif (batch := _cut(shard)) is None:
+            elif (batch := _take_batch(shard)) is None:
                 continue
             elif not batch.writes:
-                _land(holding, batch, None)
-            elif attempt := _prepare(holding, batch):
+                _land(owned, batch, None)
+            elif attempt := _prepare(owned, batch):
                 attempts.append(attempt)
                 size += len(attempt.entry.record)
         return attempts
@@ -172,8 +172,8 @@ class Committer:
             first.outcomes = None
             for attempt in first.attempts:
                 if heard.get(attempt):
-                    _land(attempt.holding, attempt.batch, attempt)
-                elif attempt.holding.shard.is_open:
+                    _land(attempt.owned, attempt.batch, attempt)
+                elif attempt.owned.shard.is_open:
                     still_open.append(attempt)
             if still_open:
                 first.attempts = still_open
@@ -196,14 +196,14 @@ class Committer:
             self._hear(round_, {})
         except Exception as error:
             for attempt in round_.attempts:
-                attempt.holding.shard.host.give_up(attempt.holding.shard, error)
+                attempt.owned.shard.host.give_up(attempt.owned.shard, error)
             self._hear(round_, {})
 
     async def _align_and_send(self, round_: _Round) -> None:
         if self._log.is_crowded() or self._ledgers.is_crowded:
             raise Unavailable("There is no room for more records")
         crew = await self._ledgers.align(round_.attempts)
-        round_.attempts = [each for each in round_.attempts if each.holding.shard.is_open]
+        round_.attempts = [each for each in round_.attempts if each.owned.shard.is_open]
         if not round_.attempts:
             self._hear(round_, {})
         elif crew is not None:
@@ -229,61 +229,61 @@ class Committer:
         keys = (directory.tenure_key, directory.head_key)
         try:
             values = await read_keys(
-                self._log, *[key(each.holding.shard.index) for each in refused for key in keys]
+                self._log, *[key(each.owned.shard.index) for each in refused for key in keys]
             )
         except Unavailable:
             return refused
         held_back = []
         for attempt, tenure, head in zip(refused, values[::2], values[1::2], strict=True):
-            holding = attempt.holding
+            owned = attempt.owned
             # It is the oldest in flight, so each of these heads is its own or was built on that.
-            if tenure == holding.tenure and any(head == each.head for each in holding.in_flight):
-                _land(holding, attempt.batch, attempt)
-            elif tenure == holding.tenure and head == attempt.previous_head:
+            if tenure == owned.tenure and any(head == each.head for each in owned.in_flight):
+                _land(owned, attempt.batch, attempt)
+            elif tenure == owned.tenure and head == attempt.previous_head:
                 held_back.append(attempt)
             else:
-                holding.shard.host.give_up(holding.shard, Unavailable("The shard has a new owner"))
+                owned.shard.host.give_up(owned.shard, Unavailable("The shard has a new owner"))
         return held_back
 
 
-def _cut(shard: Shard) -> Batch | None:
-    """A cut may read the engine. Its failure must not cost the other shards their round."""
+def _take_batch(shard: Shard) -> Batch | None:
+    """Taking it may read the engine. A failure must not cost the other shards their round."""
     try:
-        return shard.cut()
+        return shard.take_batch()
     except Exception as error:
         shard.host.give_up(shard, error)
         return None
 
 
-def _prepare(holding: Holding, batch: Batch) -> Attempt | None:
+def _prepare(owned: OwnedShard, batch: Batch) -> Attempt | None:
     try:
         record = encode_record(batch.writes)
     except Exception as error:
-        holding.shard.host.give_up(holding.shard, error)
+        owned.shard.host.give_up(owned.shard, error)
         return None
-    sequence, previous_head, digest = holding.sequence, holding.head, holding.replica.digest
-    if holding.in_flight:
-        last = holding.in_flight[-1]
+    sequence, previous_head, digest = owned.sequence, owned.head, owned.replica.digest
+    if owned.in_flight:
+        last = owned.in_flight[-1]
         sequence, previous_head, digest = last.entry.sequence, last.head, last.entry.digest
-    shard = holding.shard
+    shard = owned.shard
     entry = Entry(shard.index, shard.epoch, sequence + 1, extend_digest(digest, record), record)
-    holding.in_flight.append(Attempt(holding, batch, entry, previous_head, head_at(entry)))
-    return holding.in_flight[-1]
+    owned.in_flight.append(Attempt(owned, batch, entry, previous_head, head_at(entry)))
+    return owned.in_flight[-1]
 
 
-def _land(holding: Holding, batch: Batch, attempt: Attempt | None) -> None:
-    shard = holding.shard
+def _land(owned: OwnedShard, batch: Batch, attempt: Attempt | None) -> None:
+    shard = owned.shard
     if not shard.is_open:
         return
     try:
         if attempt is not None:
-            if holding.in_flight.popleft() is not attempt:
+            if owned.in_flight.popleft() is not attempt:
                 raise RuntimeError("A record landed out of turn")
             entry = attempt.entry
-            holding.head, holding.sequence = attempt.head, entry.sequence
-            holding.logged_bytes += len(entry.record)
-            holding.recent.add(entry, is_in_log=holding.ensemble is None)
-            holding.replica.apply(entry.sequence, entry.digest, batch.writes)
+            owned.head, owned.sequence = attempt.head, entry.sequence
+            owned.logged_bytes += len(entry.record)
+            owned.recent.add(entry, is_in_log=owned.ensemble is None)
+            owned.replica.apply(entry.sequence, entry.digest, batch.writes)
         shard.committed(batch)
     except Exception as error:
         shard.host.give_up(shard, error)

@@ -13,8 +13,8 @@ from math import inf
 from cairn.cluster import directory
 from cairn.cluster.client import Cluster
 from cairn.cluster.commit.ensembles import Ensemble, dissolve, extend_log
-from cairn.cluster.commit.holding import Attempt, Holding
 from cairn.cluster.commit.ledger_links import Crew, Recruiter
+from cairn.cluster.commit.owned_shard import Attempt, OwnedShard
 from cairn.net.rpc.connection import pack
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
@@ -30,7 +30,7 @@ class LedgerWriter:
         log: Log,
         cluster: Cluster,
         addresses: Callable[[], Mapping[str, str]],
-        holdings: Callable[[], Iterable[Holding]],
+        owned_shards: Callable[[], Iterable[OwnedShard]],
     ) -> None:
         """`addresses` gives where each node's ledger answers. A server of one node has none."""
         self.crew: Crew | None = None
@@ -38,7 +38,7 @@ class LedgerWriter:
         self._log = log
         self._cluster = cluster
         self._addresses = addresses
-        self._holdings = holdings
+        self._owned_shards = owned_shards
         self._recruiter = Recruiter(cluster.node, cluster.dialer)
         self._serials = count()
         self._copying: bytes | None = None
@@ -68,16 +68,16 @@ class LedgerWriter:
             self._offered = offered
         if self.crew is not None:
             self.crew = self._offered
-        for holding in self._holdings():
-            holding.is_trim_urgent = self.is_crowded
-            if holding.ensemble is not None and holding.crew is not self.crew:
-                self._start_aligning(holding)
+        for owned in self._owned_shards():
+            owned.is_trim_urgent = self.is_crowded
+            if owned.ensemble is not None and owned.crew is not self.crew:
+                self._start_aligning(owned)
 
     async def align(self, attempts: list[Attempt]) -> Crew | None:
         """Return at a moment when every open shard's ensemble is that of the returned crew."""
         while True:
-            crew, holdings = self.crew, [a.holding for a in attempts if a.holding.shard.is_open]
-            if not (behind := [h for h in holdings if h.crew is not crew or h.aligning]):
+            crew, owned_shards = self.crew, [a.owned for a in attempts if a.owned.shard.is_open]
+            if not (behind := [h for h in owned_shards if h.crew is not crew or h.aligning]):
                 return crew
             for task in (await asyncio.wait(list(map(self._start_aligning, behind))))[0]:
                 if task.cancelled() or task.exception():
@@ -87,51 +87,51 @@ class LedgerWriter:
         """The crew, if it has room for these and is already the ensemble of all their shards."""
         crew = self.crew
         for attempt in attempts:
-            holding = attempt.holding
-            if holding.crew is not crew or holding.aligning or not holding.shard.is_open:
+            owned = attempt.owned
+            if owned.crew is not crew or owned.aligning or not owned.shard.is_open:
                 return None
         return None if self.is_crowded else crew
 
-    def _start_aligning(self, holding: Holding) -> asyncio.Task[None]:
-        holding.aligning = holding.aligning or holding.shard.tasks.spawn(self._align(holding))
-        return holding.aligning
+    def _start_aligning(self, owned: OwnedShard) -> asyncio.Task[None]:
+        owned.aligning = owned.aligning or owned.shard.tasks.spawn(self._align(owned))
+        return owned.aligning
 
-    async def _align(self, holding: Holding) -> None:
+    async def _align(self, owned: OwnedShard) -> None:
         try:
-            async with holding.changing:
+            async with owned.changing:
                 if (crew := self.crew) is None:
-                    await self._dissolve(holding)
-                elif crew is not holding.crew:
-                    await self._enrol(holding, crew)
+                    await self._dissolve(owned)
+                elif crew is not owned.crew:
+                    await self._enrol(owned, crew)
         finally:
-            holding.aligning = None
+            owned.aligning = None
 
-    async def _enrol(self, holding: Holding, crew: Crew) -> None:
-        index, key = holding.shard.index, directory.ensemble_key(holding.shard.index)
-        guards = [(key, holding.ensemble), (directory.tenure_key(index), holding.tenure)]
-        if holding.crew is None:
-            holding.logged_head, holding.logged_sequence = holding.head, holding.sequence
-            guards += [(directory.head_key(index), holding.head), (directory.SEAL_KEY, None)]
+    async def _enrol(self, owned: OwnedShard, crew: Crew) -> None:
+        index, key = owned.shard.index, directory.ensemble_key(owned.shard.index)
+        guards = [(key, owned.ensemble), (directory.tenure_key(index), owned.tenure)]
+        if owned.crew is None:
+            owned.logged_head, owned.logged_sequence = owned.head, owned.sequence
+            guards += [(directory.head_key(index), owned.head), (directory.SEAL_KEY, None)]
         else:
             # A link that has never failed was sent it all, so an empty call shows that it has it.
-            tail, old = pack(holding.unlogged()), holding.crew.links
+            tail, old = pack(owned.unlogged()), owned.crew.links
             if await crew.write([pack([]) if link in old else tail for link in crew.links]):
-                _depose(holding)
+                _depose(owned)
                 return
         members = {link.node: link.boot for link in crew.links}
         value = directory.encode(
-            Ensemble(holding.shard.epoch, next(self._serials), crew.needed, members)
+            Ensemble(owned.shard.epoch, next(self._serials), crew.needed, members)
         )
         if not await directory.commit_for_certain(self._log, Change(guards, [(key, value)])):
-            _depose(holding)
+            _depose(owned)
             raise Unavailable("The shard has a new owner, or is sealed")
-        holding.ensemble, holding.crew = value, crew
+        owned.ensemble, owned.crew = value, crew
 
-    async def _dissolve(self, holding: Holding) -> None:
-        if not await leave_ledgers(self._log, holding):
-            _depose(holding)
+    async def _dissolve(self, owned: OwnedShard) -> None:
+        if not await leave_ledgers(self._log, owned):
+            _depose(owned)
             raise Unavailable("The shard has a new owner")
-        holding.ensemble = holding.crew = None
+        owned.ensemble = owned.crew = None
 
 
 def outcomes_of(attempts: list[Attempt], fenced: set[int]) -> dict[Attempt, bool]:
@@ -139,31 +139,31 @@ def outcomes_of(attempts: list[Attempt], fenced: set[int]) -> dict[Attempt, bool
     outcomes = dict.fromkeys(attempts, True)
     for attempt in attempts if fenced else ():
         if attempt.entry.shard in fenced:
-            _depose(attempt.holding)
+            _depose(attempt.owned)
             del outcomes[attempt]
     return outcomes
 
 
-async def leave_ledgers(log: Log, holding: Holding) -> bool:
+async def leave_ledgers(log: Log, owned: OwnedShard) -> bool:
     """Give the log all that was sent to the ensemble, and drop that. False if the log refuses."""
-    if (stored := holding.ensemble) is None:
+    if (stored := owned.ensemble) is None:
         return True
-    index, head, entries = holding.shard.index, holding.logged_head, holding.unlogged()
-    return await dissolve(log, index, holding.tenure, stored, head, entries)
+    index, head, entries = owned.shard.index, owned.logged_head, owned.unlogged()
+    return await dissolve(log, index, owned.tenure, stored, head, entries)
 
 
-async def copy_to_log(log: Log, holding: Holding) -> None:
+async def copy_to_log(log: Log, owned: OwnedShard) -> None:
     """Do most of the work of `leave_ledgers` ahead of it, while commits go on."""
-    async with holding.changing:
-        if (stored := holding.ensemble) is None:
+    async with owned.changing:
+        if (stored := owned.ensemble) is None:
             return
-        index, head, landed = holding.shard.index, holding.logged_head, holding.head
-        entries = list(holding.recent.entries_after(holding.logged_sequence))
-        if not await extend_log(log, index, holding.tenure, stored, head, entries):
-            _depose(holding)
+        index, head, landed = owned.shard.index, owned.logged_head, owned.head
+        entries = list(owned.recent.entries_after(owned.logged_sequence))
+        if not await extend_log(log, index, owned.tenure, stored, head, entries):
+            _depose(owned)
         elif entries:
-            holding.logged_head, holding.logged_sequence = landed, entries[-1].sequence
+            owned.logged_head, owned.logged_sequence = landed, entries[-1].sequence
 
 
-def _depose(holding: Holding) -> None:
-    holding.shard.host.give_up(holding.shard, Unavailable("The shard has a new owner"))
+def _depose(owned: OwnedShard) -> None:
+    owned.shard.host.give_up(owned.shard, Unavailable("The shard has a new owner"))

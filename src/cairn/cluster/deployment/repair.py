@@ -137,7 +137,7 @@ class Inspector:
         now_s = clock.monotonic_s()
         for controller in self._controllers:
             index = controller.index
-            if not controller.replica.is_awaited or controller.holding:
+            if not controller.replica.is_awaited or controller.owned:
                 self._lost.pop(index, None)
                 self._search_at_s.pop(index, None)
             elif now_s > self._search_at_s.setdefault(index, now_s + SUSPECT_AFTER_S):
@@ -173,16 +173,16 @@ class Inspector:
         """Under a seal no catalogue is open, so whatever the vault has is taken to be alive."""
         if demand.is_sealed:
             return await self._access.vault.names(folder_of(controller.index))
-        if controller.holding is None or controller.archiver is None:
+        if controller.owned is None or controller.archiver is None:
             raise Unavailable(f"Shard {controller.index} has closed")
-        shard, archiver = controller.holding.shard, controller.archiver
+        shard, archiver = controller.owned.shard, controller.archiver
         listed = await shard.run(lambda: listed_blobs(shard))
         return archiver.manifest.blobs() | listed.keys()
 
     async def _wanted_blobs(self, controller: "ShardController", demand: Demand) -> set[str]:
         """With those that are staged, as the first of a snapshot may be from before a loss."""
-        holding = controller.holding
-        staged = set(holding.shard.local(Staging).names) if holding else set()
+        owned = controller.owned
+        staged = set(owned.shard.local(Staging).names) if owned else set()
         return staged | await self._live_blobs(controller, demand)
 
     async def _inspect(
@@ -237,19 +237,19 @@ class Inspector:
 
 
 def _is_judged_here(controller: "ShardController", demand: Demand) -> bool:
-    return controller.replica.is_awaited if demand.is_sealed else controller.holding is not None
+    return controller.replica.is_awaited if demand.is_sealed else controller.owned is not None
 
 
 def _epoch(controller: "ShardController") -> int | None:
-    return controller.holding.shard.epoch if controller.holding else None
+    return controller.owned.shard.epoch if controller.owned else None
 
 
 async def _await_staged_blobs(controller: "ShardController") -> None:
     """They may have been written for an earlier roster, and no catalogue lists them yet."""
-    if holding := controller.holding:
-        staged = holding.shard.local(Staging).names
+    if owned := controller.owned:
+        staged = owned.shard.local(Staging).names
         earlier = set(staged)
-        while holding.shard.is_open and not earlier.isdisjoint(staged):
+        while owned.shard.is_open and not earlier.isdisjoint(staged):
             await asyncio.sleep(STAGING_POLL_S)
 
 

@@ -10,8 +10,8 @@ from cairn.cluster import directory
 from cairn.cluster.client import NEW_OWNER, Cluster
 from cairn.cluster.commit.archiver import Archiver
 from cairn.cluster.commit.ensembles import Ledgers, recover
-from cairn.cluster.commit.holding import Holding
 from cairn.cluster.commit.ledger_writer import leave_ledgers
+from cairn.cluster.commit.owned_shard import OwnedShard
 from cairn.cluster.commit.replica import Replica
 from cairn.cluster.directory import Head, Seat, Tenure
 from cairn.cluster.outbox import OutboxSender
@@ -58,7 +58,7 @@ class ShardController:
         self._supervisor_of = supervisor_of
         self.index = index
         self.replica = Replica(index, engine, log, host.vault)
-        self.holding: Holding | None = None
+        self.owned: OwnedShard | None = None
         self.archiver: Archiver | None = None
         self.early_calls = EarlyCalls()
         self._name = name
@@ -117,7 +117,7 @@ class ShardController:
         if self._dismissal is not None:
             return True
         if self.should_serve():
-            return self.holding is None
+            return self.owned is None
         if self._claim is not None:
             return True
         if seat.owner == self._name:
@@ -146,8 +146,8 @@ class ShardController:
 
     def close(self) -> None:
         """Stop serving at once. Whatever was not committed is dropped."""
-        if self.holding is not None:
-            shard, self.holding, self.archiver = self.holding.shard, None, None
+        if self.owned is not None:
+            shard, self.owned, self.archiver = self.owned.shard, None, None
             self._needed_at = monotonic_s()
             shard.close()
             # Now, so that the word travels ahead of any lease that this worker grants later.
@@ -205,11 +205,11 @@ class ShardController:
         return owner is not None and owner.serving.get(self.index, 0) > (self.replica.sequence or 0)
 
     async def _release(self) -> None:
-        holding = self.holding
+        owned = self.owned
         self.close()
-        if holding is not None:
+        if owned is not None:
             # The next owner then has no ledger to fence. If this is refused, it fences as usual.
-            await leave_ledgers(self._log, holding)
+            await leave_ledgers(self._log, owned)
         await self.dismiss_fronts()
         if self._claim is not None:
             key, free = directory.tenure_key(self.index), Tenure(self._claim.epoch)
@@ -229,7 +229,7 @@ class ShardController:
             with suppress(TimeoutError):
                 async with asyncio.timeout(directory.RETRY_S):
                     await self._may_be_free.wait()
-        if self.holding and (took_s := monotonic_s() - began) > SLOW_OPENING_S:
+        if self.owned and (took_s := monotonic_s() - began) > SLOW_OPENING_S:
             source = "a warm copy" if was_warm else "the vault"
             logger.info("Shard %d took %.1f s to open from %s", self.index, took_s, source)
 
@@ -282,37 +282,37 @@ class ShardController:
             return
         store = Overlay(self._engine, self.replica.prefix)
         shard = Shard(self._host, self.index, claim.epoch, store)
-        self.holding = Holding(shard, self.replica, directory.encode(claim), head, last.sequence)
+        self.owned = OwnedShard(shard, self.replica, directory.encode(claim), head, last.sequence)
         self.opened_at, self._behind_since = elapsed_s(), inf
-        self._hold_commits(self.holding)
+        self._hold_commits(self.owned)
         shard.local(Eras)
         shard.local(PositionTags)
         shard.local(OutboxSender).resume(self._cluster)
-        self.archiver = Archiver(self.holding, self._log, manifest)
+        self.archiver = Archiver(self.owned, self._log, manifest)
         self.archiver.start()
         for job in JOBS:
             job.start(shard)
         self.early_calls.start()
 
-    def _hold_commits(self, holding: Holding) -> None:
+    def _hold_commits(self, owned: OwnedShard) -> None:
         """Operations run meanwhile, but every reply and effect waits for the first commit."""
 
         async def release() -> None:
             while (left_s := self.commits_from - elapsed_s()) > 0:
                 await asyncio.sleep(left_s)
-            holding.may_commit = True
-            self._host.wants_commit(holding.shard)
+            owned.may_commit = True
+            self._host.wants_commit(owned.shard)
 
         self.commits_from = max(self.commits_from, now := elapsed_s())
         if self.commits_from > now:
-            holding.may_commit = False
-            holding.shard.after_commit(lambda: None)  # So that a read has a commit to wait for.
-            holding.shard.tasks.spawn(release())
+            owned.may_commit = False
+            owned.shard.after_commit(lambda: None)  # So that a read has a commit to wait for.
+            owned.shard.tasks.spawn(release())
 
 
 @remote("cluster.read_recent")
 async def read_recent(
     controllers: list[ShardController], index: int, after: int
 ) -> list[bytes] | None:
-    holding = controllers[index].holding
-    return holding.recent.after(after) if holding else None
+    owned = controllers[index].owned
+    return owned.recent.after(after) if owned else None

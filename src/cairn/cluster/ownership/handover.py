@@ -123,8 +123,10 @@ class Handovers:
             for index in heirs:
                 self.controllers[index].close()
             return
-        holdings = filter(None, (self.controllers[index].holding for index in heirs))
-        if copying := [each.shard.tasks.spawn(copy_to_log(self._log, each)) for each in holdings]:
+        owned_shards = filter(None, (self.controllers[index].owned for index in heirs))
+        if copying := [
+            each.shard.tasks.spawn(copy_to_log(self._log, each)) for each in owned_shards
+        ]:
             await asyncio.wait(copying)
         await self._tell(heirs, catch_up)
 
@@ -170,5 +172,5 @@ async def take_shards(heir: Handovers, shards: Sequences) -> None:
     for index in shards:
         heir.controllers[index].note_release()
     await heir.tend(shards)
-    if not all(heir.controllers[index].holding for index in shards):
+    if not all(heir.controllers[index].owned for index in shards):
         raise Unavailable("A shard has not opened")

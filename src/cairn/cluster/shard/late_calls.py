@@ -24,7 +24,7 @@ from xxhash import xxh3_64_digest
 from cairn.cluster.shard.operations import SENDER_BYTES, Operation, job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.net.rpc.connection import Connection, pack
-from cairn.net.rpc.peers import ROLL_CALL
+from cairn.net.rpc.peers import CONNECTION_FENCE
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.clock import elapsed_s
 
@@ -100,7 +100,7 @@ def in_order(
     value = hash((tenure.name, digest))
     scope = value if subject.is_apart else hash((tenure.name, args[0], ""))
     route: Route = None
-    with shard.lock((ROLL_CALL, scope)) if origin else nullcontext():
+    with shard.lock((CONNECTION_FENCE, scope)) if origin else nullcontext():
         if len(origin) == MOMENT.size:
             name, arrived_s = MOMENT.unpack(origin)
             if name != tenure.name:
@@ -131,8 +131,8 @@ def in_order(
 def _hear_withdrawals(
     shard: Shard, caller: Connection, upstream: bytes, written_s: float, written_by: Route
 ) -> None:
-    heard_s = -inf if upstream else caller.notes.get(ROLL_CALL, -inf)
+    heard_s = -inf if upstream else caller.notes.get(CONNECTION_FENCE, -inf)
     if written_by != (ref(caller), upstream) and written_s > heard_s:
         asked_s = elapsed_s()
-        shard.wait(caller.call(ROLL_CALL, pack(upstream)))
-        caller.notes[ROLL_CALL] = max(asked_s, caller.notes.get(ROLL_CALL, -inf))
+        shard.wait(caller.call(CONNECTION_FENCE, pack(upstream)))
+        caller.notes[CONNECTION_FENCE] = max(asked_s, caller.notes.get(CONNECTION_FENCE, -inf))

@@ -20,7 +20,7 @@ class Overlay:
         self.engine = engine
         self.prefix = prefix
         self._outdated: dict[bytes, Callable[[], bytes]] = {}
-        self._cuts: deque[Writes] = deque()
+        self._taken: deque[Writes] = deque()
         self._in_flight: Writes = {}  # all of those, the later over the earlier
         self._sorted_keys: list[bytes] | None = None  # built by the first scan after a commit
         self._sorted_pending = 0
@@ -55,7 +55,7 @@ class Overlay:
     def refresh(self, key: bytes, make: Callable[[], bytes]) -> None:
         """Like `set(key, make())`, for a row that changes many times in a commit.
 
-        `make` may be called at any time up to the cut, and must give the value as it is then.
+        `make` may be called at any time up to `take_writes`, and must give the value as it is then.
         A `set` of that key meanwhile must agree with it.
         """
         if key in self.pending:
@@ -82,21 +82,21 @@ class Overlay:
             fetch *= 2  # only a run of uncommitted deletes brings us round again
         return rows[:limit]
 
-    def cut(self) -> Writes:
+    def take_writes(self) -> Writes:
         """Hand the pending writes to a commit. They stay visible here until `landed`."""
         while self._outdated:
             key, make = self._outdated.popitem()
             self.pending[key] = make()
         self._sorted_keys = None
         writes, self.pending, self.pending_bytes = self.pending, {}, 0
-        self._in_flight = self._in_flight | writes if self._cuts else writes
-        self._cuts.append(writes)
+        self._in_flight = self._in_flight | writes if self._taken else writes
+        self._taken.append(writes)
         return writes
 
     def landed(self) -> None:
-        """The engine now has the oldest cut."""
-        self._cuts.popleft()
-        self._in_flight = reduce(or_, self._cuts) if self._cuts else {}
+        """The engine now has the oldest writes that were taken."""
+        self._taken.popleft()
+        self._in_flight = reduce(or_, self._taken) if self._taken else {}
         self._sorted_keys = None
 
     def _uncommitted_keys(self) -> list[bytes]:

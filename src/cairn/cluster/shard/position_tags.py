@@ -63,7 +63,7 @@ class PositionTags:
         """Of the latest tag that is committed."""
         self._told = f"{NEW_TAG} {shard.index}"
         """Where a connection's notes have the last notice that it was sent."""
-        shard.before_cut = self._draw
+        shard.before_batch = self._draw
 
     def tell(self, caller: Connection) -> None:
         """Call this ahead of whatever gives the caller a position. The two share a frame."""

@@ -172,7 +172,7 @@ class Shard:
         """Time spent in its operations."""
         self.background_s = 0.0
         """The part of that which gave way to live work."""
-        self.before_cut: Callable[[], None] | None = None
+        self.before_batch: Callable[[], None] | None = None
         """It may add writes to each batch."""
         self.awaiting_rows: dict[bytes, set[Hashable]] = {}
         """By the prefix of an empty table: the recurring work that sleeps until it has a row."""
@@ -339,21 +339,21 @@ class Shard:
         self._loop.call_soon(self._enter, Call(work, done))
         return result
 
-    def cut(self) -> Batch | None:
+    def take_batch(self) -> Batch | None:
         """Take everything that awaits a commit, unless an operation is halfway through a step."""
         if self._alone is not None or not self.is_open:
             return None
-        if self.before_cut:
-            self.before_cut()
+        if self.before_batch:
+            self.before_batch()
         batch, self.batch = self.batch, Batch()
         batch.size, batch.position = self.store.pending_bytes, self.position
-        batch.writes = self.store.cut()
+        batch.writes = self.store.take_writes()
         self._in_flight.append(batch)
         self._wake_queued()
         return batch
 
     def committed(self, batch: Batch) -> None:
-        """Batches land in the order in which they were cut."""
+        """Batches land in the order in which they were taken."""
         if not self.is_open:
             return
         if batch is not self._in_flight[0]:

@@ -41,7 +41,7 @@ CONNECT_TIMEOUT_S = 2.0
 DETOUR_CHECK_S = 10.0
 REFUSAL_DOUBT_S = 2.0
 """By then a worker that has died is out of the view, so its failover pays for no detour."""
-RELAY, ROLL_CALL, _GREETING = "relay", "roll call", "greeting"
+RELAY, CONNECTION_FENCE, _GREETING = "relay", "roll call", "greeting"
 _UNIX = "unix:"
 _upstreams: WeakValueDictionary[bytes, Connection] = WeakValueDictionary()
 """The connections by which clients' requests have been passed on to this process."""
@@ -147,7 +147,7 @@ class Server:
         return handle
 
 
-def _answer_roll_call(caller: Connection, number: int, body: Raw) -> None:
+def _answer_fence(caller: Connection, number: int, body: Raw) -> None:
     """One that names an upstream connection is first put to that, so its withdrawals come first."""
 
     def answer(heard: asyncio.Future[Raw]) -> None:
@@ -158,7 +158,7 @@ def _answer_roll_call(caller: Connection, number: int, body: Raw) -> None:
 
     name = msgspec.msgpack.decode(body, type=bytes | None)
     if name and (upstream := _upstreams.get(name)) and upstream.is_open:
-        upstream.call(ROLL_CALL, NOTHING).add_done_callback(answer)
+        upstream.call(CONNECTION_FENCE, NOTHING).add_done_callback(answer)
     else:
         caller.reply(number, NOTHING)
 
@@ -171,7 +171,7 @@ class Dialer:
         self.connect_timeout_s = CONNECT_TIMEOUT_S
         self.server_name: str | None = None
         """The name to ask for in a handshake, if not the address's host."""
-        self.handlers: dict[str, Handler] = {ROLL_CALL: _answer_roll_call}
+        self.handlers: dict[str, Handler] = {CONNECTION_FENCE: _answer_fence}
         """What the far end may call in return."""
         self.connections: dict[str, Connection] = {}
         self.detour_to: Callable[[str], str | None] = lambda address: None

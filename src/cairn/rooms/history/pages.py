@@ -14,7 +14,7 @@ from cairn.protocol import names
 from cairn.rooms import pins
 from cairn.rooms.history.cursors import cursor_from, cursor_token
 from cairn.rooms.history.handed import Handed, note_handed
-from cairn.rooms.history.leaves import LEAF_SLOTS, Print, print_of, shared_page
+from cairn.rooms.history.page_cache import LEAF_SLOTS, Print, print_of, shared_page
 from cairn.rooms.history.state_pages import Selection
 from cairn.rooms.history.trails import Trail, stretch_suffix
 from cairn.rooms.model import (

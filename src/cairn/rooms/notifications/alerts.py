@@ -16,7 +16,7 @@ from cairn.rooms.views.push_rules import (
     SILENT,
     Actions,
     Occasion,
-    level_of,
+    loudness_of,
     rules_of,
 )
 from cairn.rooms.views.updates import MAIN_THREAD, Alert, Line
@@ -49,7 +49,7 @@ def alert_of(room: Room, entry: Entry, rendered: bytes = b"") -> Alert:
         suffix = ":" + room.shard.server_name
         local = [user for user in user_ids if isinstance(user, str) and user.endswith(suffix)]
         alert.mentions = tuple(dict.fromkeys(local))
-    alert.level = level_of(rules_of(NOBODY, b"").actions(occasion_of(alert, form)))
+    alert.level = loudness_of(rules_of(NOBODY, b"").actions(occasion_of(alert, form)))
     alert.thread = thread_of(room, event) or MAIN_THREAD
     return alert
 
@@ -80,7 +80,9 @@ def level_in_line(viewer: Viewer, room_id: str, line: Line) -> int:
     event = decode_object(line.json) | {"room_id": room_id}
     if "redacted_because" in _object(event, "unsigned"):
         return SILENT
-    return level_of(rules_of(viewer.user_id, viewer.rules).actions(occasion_of(line.alert, event)))
+    return loudness_of(
+        rules_of(viewer.user_id, viewer.rules).actions(occasion_of(line.alert, event))
+    )
 
 
 def may_highlight(alert: Alert) -> bool:

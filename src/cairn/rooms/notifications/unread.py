@@ -25,7 +25,7 @@ from cairn.rooms.notifications.verdicts import Allowance, known_to_notify
 from cairn.rooms.registry import open_room, peek_head
 from cairn.rooms.room import Room
 from cairn.rooms.views.news import Unread, Viewer
-from cairn.rooms.views.push_rules import SILENT, Actions, level_of
+from cairn.rooms.views.push_rules import SILENT, Actions, loudness_of
 from cairn.rooms.views.sight import Sight
 from cairn.rooms.views.summary import NAME, setting
 from cairn.rooms.views.updates import Alert
@@ -198,7 +198,7 @@ def _judged(
             if not is_stock:
                 room.shard.pause()
             entry = room.entry(alert.number)
-            level = level_of(actions_for(viewer, entry, alert)) if entry else SILENT
+            level = loudness_of(actions_for(viewer, entry, alert)) if entry else SILENT
         yield alert, level, _is_read(alert, marks)
 
 

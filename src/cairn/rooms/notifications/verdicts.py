@@ -19,7 +19,7 @@ from cairn.rooms.notifications.recent import live_alert
 from cairn.rooms.notifications.sizes import MAX_EXACT, sizes_since
 from cairn.rooms.room import Room
 from cairn.rooms.views.news import Viewer
-from cairn.rooms.views.push_rules import HIGHLIGHT, SILENT, level_of, rules_of
+from cairn.rooms.views.push_rules import HIGHLIGHT, SILENT, loudness_of, rules_of
 from cairn.rooms.views.updates import Alert
 from cairn.runtime.cache import Cache
 from cairn.runtime.clock import monotonic_s
@@ -116,7 +116,7 @@ class Judge:
         verdicts.judged |= bit
         if not (alert and entry) or alert.sender in self._viewer.ignored:
             return
-        if (level := level_of(actions_for(self._viewer, entry, alert))) == SILENT:
+        if (level := loudness_of(actions_for(self._viewer, entry, alert))) == SILENT:
             return
         thread = verdicts.threads.setdefault(alert.thread, ThreadBits())
         thread.notifying |= bit
@@ -149,7 +149,7 @@ def known_to_notify(room: Room, viewer: Viewer, after: int) -> Iterator[tuple[Al
         while bits and (number := block * BLOCK_EVENTS + bits.bit_length() - 1) >= first:
             bits ^= 1 << number % BLOCK_EVENTS
             alert, entry = live_alert(room, number), room.entry(number)
-            level = level_of(actions_for(viewer, entry, alert)) if alert and entry else SILENT
+            level = loudness_of(actions_for(viewer, entry, alert)) if alert and entry else SILENT
             if alert and level != SILENT and alert.sender != viewer.user_id:
                 yield alert, level
         room.shard.pause()

@@ -116,7 +116,7 @@ class Rules:
             rules["override"].append(rule | {"conditions": rest})
             passed.add(name := rule["default"] and rule["rule_id"])
             is_for_all = name in _FOR_ALL and passed >= _AHEAD_OF_MENTIONS
-            may_notify |= level_of(rule["actions"]) != SILENT and not is_for_all
+            may_notify |= loudness_of(rule["actions"]) != SILENT and not is_for_all
             if not rest:
                 break
         return json.encode({"global": rules}, order="sorted") if may_notify else b""
@@ -159,14 +159,14 @@ def tweaks_of(actions: Actions) -> JsonObject:
     return {tweak["set_tweak"]: tweak.get("value", True) for tweak in tweaks}
 
 
-def level_of(actions: Actions) -> int:
+def loudness_of(actions: Actions) -> int:
     if "notify" not in actions:
         return SILENT
     return HIGHLIGHT if tweaks_of(actions).get("highlight") is True else NOTIFY
 
 
 _STOCK = {
-    rule["rule_id"]: (rule["enabled"], level_of(rule["actions"]))
+    rule["rule_id"]: (rule["enabled"], loudness_of(rule["actions"]))
     for rules in default_rules("").values()
     for rule in rules
 }
@@ -185,7 +185,7 @@ def _cost_of(condition: JsonObject) -> int:
 def _is_changed(rule: JsonObject) -> bool:
     if not rule["default"]:
         return bool(rule["enabled"])
-    return _STOCK.get(rule["rule_id"]) != (rule["enabled"], level_of(rule["actions"]))
+    return _STOCK.get(rule["rule_id"]) != (rule["enabled"], loudness_of(rule["actions"]))
 
 
 def _room_of(kind: str, rule: JsonObject) -> str | None:

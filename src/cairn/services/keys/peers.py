@@ -16,9 +16,9 @@ from cairn.federation.outside import remote
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import too_large
 from cairn.protocol.identifiers import is_user_id, server_of
-from cairn.runtime.holding import evictable
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.runtime.parties import party
+from cairn.runtime.reserved import evictable
 
 Q = TypeVar("Q")
 T = TypeVar("T", bound=msgspec.Struct)

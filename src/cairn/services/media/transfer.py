@@ -17,9 +17,9 @@ from cairn.cluster.front import Front
 from cairn.cluster.site import Site
 from cairn.net.http.request import PATIENCE_S
 from cairn.protocol.errors import MatrixError, not_found, too_large
-from cairn.runtime.holding import holding
 from cairn.runtime.memory import MIB, MemoryClass, Reservation
 from cairn.runtime.places import Places
+from cairn.runtime.reserved import reserved
 from cairn.services.media.names import Medium
 from cairn.services.media.pace import Pace
 from cairn.services.media.reads import PIECE_BYTES, Part, Reads
@@ -129,7 +129,7 @@ async def store(
 
     try:
         held_bytes = min(size or SHORT_CHUNK_BYTES, SHORT_CHUNK_BYTES)
-        async with holding(UNFINISHED, owner, held_bytes, PATIENCE_S) as hold:
+        async with reserved(UNFINISHED, owner, held_bytes, PATIENCE_S) as hold:
             hold.lapse_in(SLOW_CHUNK_S)
             async for piece in pieces:
                 buffer += piece

@@ -23,7 +23,7 @@ from cairn.protocol.names import MEMBER
 from cairn.rooms.notifications.unread import read_notifications
 from cairn.rooms.sync.catch_up import current_position
 from cairn.rooms.views.news import COUNTS_ONLY, Unread
-from cairn.rooms.views.push_rules import SILENT, Actions, Occasion, level_of, rules_of
+from cairn.rooms.views.push_rules import SILENT, Actions, Occasion, loudness_of, rules_of
 from cairn.rooms.views.summary import NAME
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import monotonic_s
@@ -309,7 +309,7 @@ class _Sender:
             return None
         event = event_of(held) | {"room_id": room_id}
         actions: Actions = rules_of(self._user_id, reader.rules).actions(Occasion(event, 0, False))
-        if level_of(actions) == SILENT:
+        if loudness_of(actions) == SILENT:
             return None
         return gateway.Message(event | _names_in(held), actions)
 

@@ -53,7 +53,7 @@ class Hold:
 
 
 @asynccontextmanager
-async def holding(
+async def reserved(
     memory: MemoryClass, owner: Hashable, size: int, patience_s: float
 ) -> AsyncIterator[Hold]:
     """Waits for room, and refuses with a retry when the patience ends."""

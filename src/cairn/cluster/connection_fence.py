@@ -14,27 +14,27 @@ from weakref import WeakSet
 from msgspec import Raw
 
 from cairn.net.rpc.connection import NOTHING, Connection
-from cairn.net.rpc.peers import ROLL_CALL
+from cairn.net.rpc.peers import CONNECTION_FENCE
 from cairn.runtime.clock import elapsed_s
 
 
-class RollCall:
+class ConnectionFence:
     def __init__(self, on_answer: Callable[[], None]) -> None:
         self._on_answer = on_answer
         self._asked: WeakSet[Connection] = WeakSet()
 
     def is_present(self, caller: Connection, since: float) -> bool:
         """If that is not known yet, it is asked."""
-        if caller.notes.get(ROLL_CALL, -inf) >= since:
+        if caller.notes.get(CONNECTION_FENCE, -inf) >= since:
             return True
         if caller not in self._asked:
             self._asked.add(caller)
-            answer = caller.call(ROLL_CALL, NOTHING)
+            answer = caller.call(CONNECTION_FENCE, NOTHING)
             answer.add_done_callback(partial(self._note, caller, elapsed_s()))
         return False
 
     def _note(self, caller: Connection, asked_at: float, answer: asyncio.Future[Raw]) -> None:
         self._asked.discard(caller)
         if answer.exception() is None:
-            caller.notes[ROLL_CALL] = asked_at
+            caller.notes[CONNECTION_FENCE] = asked_at
             self._on_answer()

@@ -14,7 +14,7 @@ from cairn.storage.log import Change
 
 
 @dataclass(slots=True, eq=False)
-class Holding:
+class OwnedShard:
     shard: Shard
     replica: Replica
     tenure: bytes
@@ -51,17 +51,17 @@ class Holding:
 
 @dataclass(slots=True, eq=False)
 class Attempt:
-    holding: Holding
+    owned: OwnedShard
     batch: Batch
     entry: Entry
     previous_head: bytes | None
     head: bytes
 
     def change(self) -> Change:
-        holding, index = self.holding, self.holding.shard.index
+        owned, index = self.owned, self.owned.shard.index
         return Change(
             expect=[
-                (directory.tenure_key(index), holding.tenure),
+                (directory.tenure_key(index), owned.tenure),
                 (directory.head_key(index), self.previous_head),
                 (directory.SEAL_KEY, None),
             ],
