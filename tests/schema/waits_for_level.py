@@ -18,7 +18,7 @@ _LEVEL_8 = {
     "call rooms.read_listed": "The same.",
     "value sync token": "A front of 0.7.0 drops the last fields, with the same outcome.",
     "table 00142 outbound cursors": "The last field is None before level 8, and 0.7.0 ignores it.",
-    "call federation.acknowledge": "The same cursor.",
+    "call federation.acknowledge": "The same cursor, and a last field that 0.7.0 skips.",
     "table 00165 states on a peer's word": "The last field is 0 before level 8; 0.7.0 skips it.",
 }
 

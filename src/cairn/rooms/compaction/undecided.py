@@ -19,6 +19,7 @@ from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.rooms.compaction.settings import agreed_history
 from cairn.rooms.model import END, SOFT_FAILED, Cursor
+from cairn.rooms.outbox.kept_waiting import firsts_awaited
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
 from cairn.rooms.store import skeletons
@@ -48,7 +49,7 @@ def undecided_since(shard: Shard, index: int, room_ids: list[str]) -> dict[str, 
     with shard.in_background():
         for room_id in room_ids:
             room = open_room(shard, room_id)
-            if room and (slot := _wait_from(room)) and (record := room.events.record(slot)):
+            if room and (slot := _first_to_stay(room)) and (record := room.events.record(slot)):
                 found[room_id] = record.received_s * 1000
             shard.pause()
     return found
@@ -62,6 +63,12 @@ def warn_if_passed(room: Room, cut: int) -> None:
             "Their states and soft failures now stay as they are",
             room.room_id,
         )
+
+
+def _first_to_stay(room: Room) -> int:
+    """Or 0. No cut passes what a server is kept waiting for, so that is spared in the same way."""
+    awaited = [max(first, room.head.cut + 1) for first in firsts_awaited(room.shard, room.room_id)]
+    return min(filter(None, [_wait_from(room), *awaited]), default=0)
 
 
 def _wait_from(room: Room) -> int:

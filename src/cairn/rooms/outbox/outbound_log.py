@@ -29,6 +29,7 @@ from cairn.net.rpc.connection import Connection, pack
 from cairn.protocol.errors import too_large
 from cairn.protocol.events import Event
 from cairn.rooms.outbox.debts import replay_start
+from cairn.rooms.outbox.kept_waiting import KeptWaiting
 from cairn.rooms.outbox.lanes import LANES, Recipients, lane_of, lanes_in
 from cairn.rooms.outbox.outbound_rows import (
     Cursor,
@@ -219,6 +220,8 @@ class OutboundLog:
             return 0
         subscriber.acknowledge(progress)
         self._push_to(subscriber)
+        if progress.kept_waiting is not None:
+            self._shard.local(KeptWaiting).note(subscriber.mask, progress.kept_waiting)
         return 0 if self._make_room() else (self._first + self.head + 1) // 2
 
     def last_edus(self) -> dict[int, int]:

@@ -99,3 +99,5 @@ class Progress(Struct, array_like=True, gc=False):
     subscription: int
     received_bytes: int
     cursor: Cursor
+    kept_waiting: list[str] | None = []
+    """Its servers that are being caught up, and take more than we give them. None if unknown."""

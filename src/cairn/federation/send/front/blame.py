@@ -2,11 +2,13 @@
 
 A delivery fails, and a queue grows, in the same way whichever end is at fault. So a sender notes
 when it was last at fault itself, and a server answers only for the time since then.
+While a server is behind, each moment is also put down to the end that the other is waiting for.
 """
 
 from math import inf
 
 from cairn.cluster.ownership.viewing import FRONT_TIMEOUT_S
+from cairn.federation.send.front.lateness import Lateness
 from cairn.runtime.clock import monotonic_s
 
 PROMPT_S = 1.0
@@ -15,6 +17,8 @@ MOST_OWED_S = 5.0
 RECOVERY_S = 60.0
 """After a fault of ours, the time in which a prompt server must begin to gain on its queue."""
 GAIN = 0.1
+ANSWERS_FOR_A_CHECK = 4
+"""Finding out whether a server shows some events takes a few questions in a row."""
 SILENT_SERVERS, SILENCE_S = 3, 5.0
 """With so many newly asked, and none at all heard for so long, it is our network that is down."""
 ASIDE_S, TRIAL_S = 60.0, 10.0
@@ -25,6 +29,7 @@ class OwnFaults:
     """Of one front. Times are those of the monotonic clock."""
 
     def __init__(self) -> None:
+        self.lateness = Lateness()
         self._in_touch_at = self._asked_at = monotonic_s()
         self._stalled_at = self._cut_off_at = self._backlog_at = -inf
         self._unanswered: set[str] = set()
@@ -92,6 +97,11 @@ class Conduct:
         self._owed_s = 0.0
         self._gained_at, self._waiting = -inf, 0
         """When its queue was last seen to be our fault or shorter, and its length then."""
+        self._delivering_s = self._reviewed_s = 0.0
+        """The time that its deliveries have taken: so far, and by the last review."""
+        self._excess_s = 0.0
+        """Since it fell behind: how much longer we have waited for it than it has for us."""
+        self._reviewed_at = self._held_up_at = -inf
 
     def begin(self, is_present: bool) -> None:
         """The silence of a server that is written off says nothing about our network."""
@@ -106,6 +116,7 @@ class Conduct:
         self._faults.note_unreached(self._server)
 
     def end(self) -> None:
+        self._delivering_s += self._since(self._faults.stalled_at())
         owed_s = self._owed_s + self.waited_s() - PROMPT_S
         self._owed_s, self._began_at = min(max(0.0, owed_s), 2 * MOST_OWED_S), inf
 
@@ -113,23 +124,48 @@ class Conduct:
         """For the delivery under way, since it could have succeeded."""
         return self._since(self._faults.unable_at())
 
+    def review(self, since: float, until: float, is_behind: bool, awaited_at: float) -> None:
+        """Share out a span of time. `is_behind` says that something waited all through it.
+
+        From `awaited_at` we have waited for something else of the server's than a delivery.
+        """
+        total_s = self._delivering_s + self._since(self._faults.stalled_at())
+        if not is_behind or self._reviewed_at < since:
+            self._excess_s = 0.0
+        if is_behind:
+            span_s, most_s = until - since, 2 * MOST_OWED_S
+            is_awaited = until - awaited_at > ANSWERS_FOR_A_CHECK * self._faults.lateness.unseen_s()
+            its_s = span_s if is_awaited else min(max(0.0, total_s - self._reviewed_s), span_s)
+            self._excess_s = min(max(-most_s, self._excess_s + its_s - (span_s - its_s)), most_s)
+            if self._excess_s < 0:
+                self._held_up_at = monotonic_s()
+        self._reviewed_at, self._reviewed_s = until, total_s
+
+    def is_the_slower(self) -> bool:
+        """Whether it is the server that sets the pace, and not this cluster."""
+        return self._excess_s > MOST_OWED_S or self._is_tardy()
+
     def is_excused(self, waiting: int) -> bool:
         """Whether a queue of this length is ours to answer for, even if space is short.
 
         A network that is down is no excuse here, or members could not talk to each other meanwhile.
         """
-        if self._owed_s + self._since(self._faults.stalled_at()) > MOST_OWED_S:
+        if self._is_tardy():
             return False
-        now, behind_at = monotonic_s(), self._faults.behind_at()
+        now, behind_at = monotonic_s(), max(self._faults.behind_at(), self._held_up_at)
         if behind_at > self._gained_at:
             self._gained_at, self._waiting = behind_at, waiting
         elif now - behind_at < RECOVERY_S:
             self._waiting = max(self._waiting, waiting)  # The backlog may still be coming in.
         if now - self._gained_at >= RECOVERY_S:
-            return False
+            return not self.is_the_slower()
         if waiting < self._waiting * (1 - GAIN):
             self._gained_at, self._waiting = now, waiting
         return True
 
+    def _is_tardy(self) -> bool:
+        return self._owed_s + self._since(self._faults.stalled_at()) > MOST_OWED_S
+
     def _since(self, fault_at: float) -> float:
-        return max(0.0, monotonic_s() - max(self._began_at, fault_at))
+        waited_s = monotonic_s() - max(self._began_at, fault_at)
+        return max(0.0, waited_s - self._faults.lateness.unseen_s()) if waited_s > 0 else 0.0

@@ -6,6 +6,7 @@ from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from functools import partial
 from itertools import chain, takewhile
+from math import inf
 
 from msgspec.structs import replace
 
@@ -23,6 +24,7 @@ from cairn.federation.transactions import MAX_EDUS, MAX_PDUS, how_many_fit, pack
 from cairn.rooms.outbox.debts import Left, end_replay, list_unshown
 from cairn.rooms.outbox.outbound_rows import DurableEdu, Pdu, SentRow
 from cairn.runtime.clock import monotonic_s
+from cairn.runtime.errors import Unavailable
 
 logger = logging.getLogger(__name__)
 
@@ -63,12 +65,33 @@ class Destination:
         self._has_begun = self._is_stopped = self._must_catch_up = False
         self._is_present = False
         """It is owed nothing or took the last transaction, so a delivery has our patience."""
+        self._has_failed = False
+        """It was found to be away, and has taken nothing since."""
         self._task: asyncio.Task[None] | None = None
         self._alarm: asyncio.Future[None] | None = None
 
     @property
     def is_busy(self) -> bool:
         return self.is_active or bool(self._windows)
+
+    @property
+    def is_catching_up(self) -> bool:
+        """It has been written off, and for all that this sender knows it is back."""
+        return not self._has_failed and (self._retry_at is not None or bool(self._replays))
+
+    @property
+    def is_kept_waiting(self) -> bool:
+        """It would be caught up sooner if we were quicker, so no cut may pass what it is owed."""
+        return self.is_catching_up and not self._transmitter.conduct.is_the_slower()
+
+    def review(self, since: float, until: float) -> None:
+        """Note which of us has been waiting for the other."""
+        asking = [window.asking_since for window, _ in self._windows.values()]
+        awaited_at = min(asking + self._questions.asked_at, default=inf)
+        is_behind = self.is_catching_up or any(p.arrived_at <= since for p in self.unsent())
+        if self._has_failed:
+            is_behind, awaited_at = True, -inf
+        self._transmitter.conduct.review(since, until, is_behind, awaited_at)
 
     def add_pdu(self, parcel: Parcel, room_id: str, was_taken: bool = False) -> None:
         replay = self._replays.get(room_id)
@@ -132,7 +155,8 @@ class Destination:
         if self._must_write_off or not self.is_busy:
             return
         is_late = any(window.is_late for window, _ in self._windows.values())
-        if is_late or not self._transmitter.conduct.is_excused(waiting):
+        conduct = self._transmitter.conduct
+        if (is_late and conduct.is_the_slower()) or not conduct.is_excused(waiting):
             logger.warning("%s is written off: %s", self.server, reason)
             self._must_write_off = True
             if self._is_sending:
@@ -243,7 +267,7 @@ class Destination:
         self._must_catch_up = self._retry_at is not None
         if self._retry_at is None:
             self._owed_rooms.clear()  # Another sender has caught the server up.
-            self._is_present = True
+            self._is_present, self._has_failed = True, False
         self._is_checked = self._has_begun = True
 
     async def _send_queued(self) -> None:
@@ -295,7 +319,11 @@ class Destination:
         if self._is_stopped:
             # The cancellation was lost in a race with a failure, which is then not the server's.
             raise asyncio.CancelledError
-        self._is_present = is_taken
+        if not (is_taken or self._must_write_off or self._transmitter.may_send):
+            raise Unavailable("This front has lost touch with its cluster")
+        self._is_present, self._has_failed = is_taken, not is_taken
+        if is_taken and self.is_catching_up:
+            self._context.has_news.set()
         if is_taken and pdus:
             self._questions.note_answer(self._transmitter.names_events)
             await self._questions.identify(self._transmitter.ask_version)
@@ -368,7 +396,7 @@ class Destination:
             await call(note_doubts, *names, numbers)
 
     async def _wait_out_absence(self, retry_at: float) -> None:
-        self._is_present = False
+        self._is_present, self._has_failed = False, True
         if self._replays or any(self.parcels()):
             await self._write_off_rooms({*self._replays, *self._windows})
             await self._write_off()
@@ -387,6 +415,7 @@ class Destination:
         """Send the next of the EDUs that the server is owed. After the last, replay its rooms."""
         # From here on a new event is queued, since the pages that are to be read may lack it.
         self._owed_rooms.clear()
+        self._context.has_news.set()
         self._must_catch_up, call = False, self._context.call
         owed = await call(owed_to, self.server)
         if owed.batch or owed.edus:

@@ -68,6 +68,8 @@ class Context:
         self.pacer = Pacer(settings.longest_hold)
         self.tasks = Tasks()
         self.arrivals = count()
+        self.has_news = asyncio.Event()
+        """The shards may have something to be told."""
         self._signer = front.service(Signer)
 
     def parcel(self, shard: int, number: int, now: float, row: SentRow) -> Parcel:

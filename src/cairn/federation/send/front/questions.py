@@ -4,7 +4,7 @@ from asyncio import Lock, Semaphore, Task, gather, wait
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from itertools import takewhile
-from typing import Final, Literal
+from typing import Final, Literal, TypeVar
 
 import msgspec
 
@@ -36,6 +36,7 @@ KEEP_WHAT_THEY_TAKE = frozenset(
 """Software that does not descend from Synapse, so that its answers may look like Synapse's."""
 HELD: Final = "held"
 """The server has the event, but only questions that also count an outlier say so."""
+T = TypeVar("T")
 Answer = bool | Literal["held"] | None
 
 
@@ -99,6 +100,8 @@ class Questions:
         """So that members' joins and claims of keys do not queue behind the questions."""
         self.unhurried = Lock()
         """Rooms in which nothing waits take turns, to stay under the server's rate limit."""
+        self.asked_at: list[float] = []
+        """Of each question that awaits its answer."""
         self._identifying = Lock()
         self.is_silent = False
         """Its answers are failing. Until the next poll it is not asked, and shows nothing."""
@@ -284,8 +287,7 @@ class Questions:
         query: Query = {"v": pdus[-1].event.event_id, "limit": limit}
         uri = endpoint("v1/backfill/{}", pdus[0].event.room_id, query=query)
         try:
-            async with self.turns:
-                listing = await remote(self._front).call(self.server, "GET", uri, _Listing)
+            listing = await self._call(uri, _Listing)
         except (Refused, Unreachable):
             return None
         given = set(listing.pdus)
@@ -348,11 +350,18 @@ class Questions:
         return status == 200 or NOT_IN_ROOM in str(answer.get("error"))
 
     async def _ask(self, uri: str, body: Body = None) -> tuple[int, JsonObject]:
-        call, method = remote(self._front).call, "POST" if body else "GET"
         try:
-            async with self.turns:
-                return 200, await call(self.server, method, uri, JsonObject, body)
+            return 200, await self._call(uri, JsonObject, body)
         except Refused as error:
             return error.remote_status, error.body
         except Unreachable:
             return NO_ANSWER, {}
+
+    async def _call(self, uri: str, shape: type[T], body: Body = None) -> T:
+        call, method = remote(self._front).call, "POST" if body else "GET"
+        async with self.turns:
+            self.asked_at.append(now := monotonic_s())
+            try:
+                return await call(self.server, method, uri, shape, body)
+            finally:
+                self.asked_at.remove(now)

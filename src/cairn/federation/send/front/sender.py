@@ -192,7 +192,10 @@ class _Assignment:
         self._key_order = KeyOrder(front, context.tasks, self._release)
         self._destinations: dict[str, Destination] = {}
         self._streams = [_Stream(index) for index in range(front.cluster.shard_count)]
-        self._has_news = asyncio.Event()
+        self._has_news = context.has_news
+        self._reviewed_at = monotonic_s()
+        self._kept_waiting: list[str] | None = None
+        """The servers whose catching up is held up by us. None until that has been reviewed."""
         self._readers = Tasks()
         self._distributing = 0
         """How many shards' pushes are being handed out."""
@@ -355,9 +358,11 @@ class _Assignment:
 
     async def _report_progress(self) -> None:
         """It sleeps while every shard knows that all is delivered."""
-        await self._has_news.wait()
+        if not self._has_news.is_set():
+            await self._has_news.wait()
+            self._reviewed_at = monotonic_s()
         self._sender.review_count()
-        await asyncio.sleep(ACKNOWLEDGE_INTERVAL_S)
+        await self._sender.faults.lateness.sleep(ACKNOWLEDGE_INTERVAL_S)
         if load.busy_share() > OVERLOADED_SHARE:
             self._sender.faults.note_backlog()
         # Reporting the last round's reading leaves out servers that only await their turn.
@@ -370,6 +375,7 @@ class _Assignment:
         for destination in busy:
             _note_debts(destination.server, destination.unconfirmed(), cursors)
         self._has_news.clear()
+        self._review(busy)
         first_held = self._key_order.first_held()
         for stream, cursor in zip(self._streams, cursors, strict=True):
             handed_out = first_held.get(stream.index, stream.read + 1) - 1
@@ -383,16 +389,27 @@ class _Assignment:
                 del self._destinations[server]
                 self._sender.forget(server)
 
+    def _review(self, busy: list[Destination]) -> None:
+        since, self._reviewed_at = self._reviewed_at, monotonic_s()
+        for destination in busy:
+            destination.review(since, self._reviewed_at)
+        self._kept_waiting = [each.server for each in busy if each.is_kept_waiting]
+        if any(each.is_catching_up for each in busy):
+            self._has_news.set()
+
     def _acknowledge_if_due(self, stream: _Stream, wants_reply: bool = False) -> bool:
         known = stream.acknowledged
         if known.subscription == stream.subscription:
             is_window_closing = stream.received_bytes - known.received_bytes >= WINDOW_BYTES // 2
             is_due = wants_reply or is_window_closing or stream.progress != known.cursor
+            is_due |= self._kept_waiting != known.kept_waiting
         else:
-            is_due = bool(stream.read or stream.received_bytes)
+            is_due = bool(stream.read or stream.received_bytes) or self._kept_waiting is not None
         if is_due and stream.is_subscribed and not stream.is_acknowledging:
             stream.is_acknowledging = True
-            progress = Progress(stream.subscription, stream.received_bytes, stream.progress)
+            progress = Progress(
+                stream.subscription, stream.received_bytes, stream.progress, self._kept_waiting
+            )
             self._context.tasks.spawn(self._acknowledge(stream, progress))
         return is_due
 
@@ -406,6 +423,8 @@ class _Assignment:
             stream.is_acknowledging = False
             return
         stream.acknowledged, stream.is_acknowledging = progress, False
+        if progress.cursor.number < needed:  # Most of the log had yet to be handed out.
+            self._sender.faults.note_backlog()
         unsent = progress.cursor.all_unsent()
         for server, reached in progress.cursor.behind.items():
             if reached < needed and (destination := self._destinations.get(server)):

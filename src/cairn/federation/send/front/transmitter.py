@@ -77,6 +77,10 @@ class Transmitter:
     def is_connected(self) -> bool:
         return self._connection is not None and self._connection.is_open
 
+    @property
+    def may_send(self) -> bool:
+        return self._equipment.is_in_touch()
+
     async def deliver(
         self, edus: Sequence[bytes], pdus: Sequence[bytes], patience_s: float, sealed_ms: int = 0
     ) -> bool:

@@ -76,7 +76,7 @@ class Window:
     """These three count from the first parcel through the last that is so."""
     _taken: Event | None = None
     _sent_at: float = 0.0
-    _asking_since: float = inf
+    asking_since: float = inf
     _patience: Timeout | None = None
 
     def add(self, parcels: list[Parcel], was_taken: bool = False) -> None:
@@ -102,7 +102,7 @@ class Window:
 
     def waiting(self) -> list[Parcel]:
         """Those that the server is behind with. One that only awaits its question is not."""
-        if monotonic_s() - self._asking_since > MOST_OWED_S:
+        if monotonic_s() - self.asking_since > MOST_OWED_S:
             return self.parcels
         awaited = filter(_is_awaited, self.parcels[: min(self._hurried, self._sent)])
         return [*awaited, *self.parcels[self._sent :]]
@@ -124,7 +124,7 @@ class Window:
             self.parcels, self._sent = self.parcels[done:], self._sent - done
             self._replayed = max(0, self._replayed - done)
             self._hurried = max(0, self._hurried - done)
-            self._asking_since, self.is_late = inf, False
+            self.asking_since, self.is_late = inf, False
             self.add([])
         self._enqueue(self.parcels)
 
@@ -150,7 +150,7 @@ class Window:
         questions = self._questions
         batch = for_one_listing(_pdus(self.parcels[: min(self._sent, AUDIT_EVENTS)]))
         await self._until_taken()
-        self._asking_since = monotonic_s()
+        self.asking_since = monotonic_s()
         shown = await self._wait_for(batch, may_slide=True)
         if shown and shown == batch[:-1]:
             return len(shown)  # The last stays outstanding, and the next listing will show it.
