@@ -361,7 +361,7 @@ async def test_what_others_bursts_make_it_drop_is_sent_again(
     elif fault == "a cut":
         await rig.local.call(compact_room, next(iter(peer.queue.values()))["room_id"])
     elif fault:
-        await eventually(lambda: peer.asked > 2)
+        await eventually(queue_of(front)._transmitter.conduct.is_the_slower)
         queue_of(front).write_off_soon("the outbound log is full")
         await eventually(lambda: is_trimmed(rig))
     peer.is_working.set()

@@ -234,6 +234,7 @@ def queue_for(deliver):
     )
     sending = SimpleNamespace(server="b", is_connected=True, deliver=deliver, refused=set())
     sending.names_events, sending.ask_version = False, lambda: asyncio.sleep(0, b"")
+    sending.may_send, context.has_news = True, asyncio.Event()
     queue = Destination(context, sending)
     queue._questions._keeps_all = True
     return queue
