@@ -6,15 +6,8 @@ Where the scene would need other servers, a flood calls the function that stores
 from copy import copy
 from unittest.mock import patch
 
-from cairn.federation.fetch.shard import (
-    absences,
-    emptied,
-    hidden_redactions,
-    merges,
-    old_edges,
-    own_line,
-    successions,
-)
+from cairn.federation.fetch.shard import absences, merges, old_edges, own_line, successions
+from cairn.federation.judge.shard import emptied, hidden_redactions
 from cairn.federation.key_store import PublicKey
 from cairn.federation.send.shard import bridges, doubts, pulls
 from cairn.federation.verify.shard import room_keys

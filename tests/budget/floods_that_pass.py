@@ -17,7 +17,7 @@ from cairn.cluster.budget.reservations import DELETERS, holders
 from cairn.cluster.shard.budget_classes import STRANGERS
 from cairn.cluster.shard.tables import parts_of
 from cairn.cluster.tasks import queue
-from cairn.federation.fetch.shard import hidden_redactions
+from cairn.federation.judge.shard import hidden_redactions
 from cairn.federation.key_store import PublicKey, store_keys
 from cairn.federation.send.shard import absences
 from cairn.protocol.errors import MatrixError

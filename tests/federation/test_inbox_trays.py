@@ -13,6 +13,7 @@ from cairn.federation.fetch.shard import fetch_requests as errands
 from cairn.federation.fetch.shard.fetch_plans import Answer
 from cairn.federation.fetch.shard.fetch_requests import Errand, Errands
 from cairn.federation.fetch.shard.gaps import Stashed, Step, stash
+from cairn.federation.judge.shard import judging
 from cairn.federation.receive.shard.receiving import receive_events
 from cairn.net.rpc.connection import pack
 from cairn.protocol.errors import MatrixError
@@ -313,7 +314,7 @@ async def behind_a_demotion(scene, monkeypatch):
 
     branch = await scene.run(build)
     scene.room_id = branch.room_id
-    monkeypatch.setattr(releasing, "spend", lambda *_: False)
+    monkeypatch.setattr(judging, "spend", lambda *_: False)
     return branch
 
 

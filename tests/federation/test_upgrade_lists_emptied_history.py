@@ -1,7 +1,7 @@
 """A migration lists the emptied messages that the scrollback of 0.6.0 had stored."""
 
 from cairn.cluster.tasks.queue import SCHEDULED, TASKS
-from cairn.federation.fetch.shard import emptied
+from cairn.federation.judge.shard import emptied
 from cairn.migrations import m151_emptied_history  # noqa: F401
 from cairn.protocol.events import redact_event
 from tests.rigs.local import LocalCluster

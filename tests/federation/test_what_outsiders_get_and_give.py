@@ -3,7 +3,7 @@
 import json
 from urllib.parse import quote
 
-from cairn.federation.fetch.shard import releasing
+from cairn.federation.judge.shard import judging
 from cairn.rooms.serving.reading import read_bodies
 from cairn.rooms.views.news import Viewer
 from cairn.rooms.views.sight import Sight
@@ -85,10 +85,10 @@ async def test_a_remote_outsiders_aliases_are_in_no_timeline_and_within_a_quota(
         room = new_room(shard, "5")
         branch, outcomes = Branch(room), []
         for has_space in (True, False):
-            monkeypatch.setattr(releasing, "spend", lambda *_, has_space=has_space: has_space)
+            monkeypatch.setattr(judging, "spend", lambda *_, has_space=has_space: has_space)
             event = branch.event("@eve:a.test", ALIASES, {"aliases": []}, "a.test")
             with room.writing():
-                outcomes.append(releasing.verdict_on(room, "a.test", event))
+                outcomes.append(judging.verdict_on(room, "a.test", event))
         assert [bool(outcome.number) for outcome in outcomes] == [True, False]
         assert room.state_number((ALIASES, "a.test")) == outcomes[0].number
         assert not Sight(room, Viewer(ADA)).sees(room.entry(outcomes[0].number))

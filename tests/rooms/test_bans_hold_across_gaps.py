@@ -3,7 +3,7 @@
 import pytest
 
 from cairn.federation.fetch.shard.gaps import cross
-from cairn.federation.fetch.shard.releasing import verdict_on
+from cairn.federation.judge.shard.judging import verdict_on
 from cairn.federation.receive.shard.receiving import receive_events
 from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.intake import stranded

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from cairn.cluster.shard.migrating import Progress, migration
 from cairn.cluster.shard.shard import Shard
-from cairn.federation.fetch.shard import emptied, hidden_redactions
+from cairn.federation.judge.shard import emptied, hidden_redactions
 from cairn.rooms.repair.each_room import mend_each_room
 from cairn.rooms.room import Room
 from cairn.rooms.store.schema import PLACES

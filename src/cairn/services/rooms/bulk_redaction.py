@@ -14,7 +14,7 @@ from cairn.cluster.tasks.queue import Task
 from cairn.cluster.tasks.runner import runs
 from cairn.federation.fetch.front.walks import ANY_DEPTH, Walk, through_our_time
 from cairn.federation.fetch.shard.absences import MAX_SAVED_IDS, before_absence
-from cairn.federation.fetch.shard.hidden_redactions import first_depth
+from cairn.federation.judge.shard.hidden_redactions import first_depth
 from cairn.protocol.events import Event
 from cairn.protocol.names import REDACTION
 from cairn.rooms.actions import bulk_redaction, compacted_spam

@@ -16,7 +16,7 @@ from cairn.cluster.tasks.queue import Task
 from cairn.cluster.tasks.runner import runs
 from cairn.federation.client import REQUESTS_AT_ONCE
 from cairn.federation.errors import RemoteError, Unreachable
-from cairn.federation.fetch.shard.releasing import is_passing
+from cairn.federation.judge.shard.judging import is_passing
 from cairn.protocol.canonical import decode_object
 from cairn.protocol.errors import MatrixError, retry_later
 from cairn.protocol.identifiers import server_of

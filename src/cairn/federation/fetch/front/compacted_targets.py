@@ -11,7 +11,7 @@ from cairn.cluster.tasks.queue import Task, finish_task
 from cairn.cluster.tasks.runner import runs
 from cairn.federation.fetch.front.true_copies import BETWEEN_TRIES
 from cairn.federation.fetch.front.walks import ANY_DEPTH, Walk, through_our_time
-from cairn.federation.fetch.shard.hidden_redactions import (
+from cairn.federation.judge.shard.hidden_redactions import (
     SEEK_TARGETS,
     Sought,
     plan_target_search,

@@ -12,13 +12,13 @@ from cairn.cluster.tasks.queue import Task
 from cairn.cluster.tasks.runner import runs
 from cairn.federation.errors import RemoteError
 from cairn.federation.fetch.front.source import Source
-from cairn.federation.fetch.shard.emptied import (
+from cairn.federation.fetch.shard.gaps import Survey, plan_backfill
+from cairn.federation.judge.shard.emptied import (
     ASK_AGAIN,
     end_asking_again,
     list_emptied,
     take_true_copies,
 )
-from cairn.federation.fetch.shard.gaps import Survey, plan_backfill
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.versions import ROOM_VERSIONS

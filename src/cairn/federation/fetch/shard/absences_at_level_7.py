@@ -14,7 +14,7 @@ from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.cluster.tasks.queue import Task, schedule_task
-from cairn.federation.fetch.shard.hidden_redactions import LONGEST_SEARCH_MS
+from cairn.federation.judge.shard.hidden_redactions import LONGEST_SEARCH_MS
 from cairn.rooms.registry import require_room
 from cairn.rooms.room import Room
 from cairn.rooms.store.record import REDACTED, Record

@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
-from cairn.federation.fetch.shard import emptied
+from cairn.federation.judge.shard import emptied
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.gaps import last_heard, loose_ends

@@ -9,8 +9,9 @@ import enum
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.federation.fetch.shard.gaps import judge_at_once, needed_among, stays_refused
-from cairn.federation.fetch.shard.releasing import absent_parents, release_later
+from cairn.federation.fetch.shard.releasing import release_later
 from cairn.federation.fetch.shard.stranding import AFTER_SILENCE_S
+from cairn.federation.judge.shard.judging import absent_parents
 from cairn.protocol.events import Event
 from cairn.rooms.inbox.backlog import Hole
 from cairn.rooms.inbox.escorts import Escorted

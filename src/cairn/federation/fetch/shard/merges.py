@@ -16,7 +16,7 @@ import logging
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
-from cairn.federation.fetch.shard.releasing import absent_parents
+from cairn.federation.judge.shard.judging import absent_parents
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.inbox.built_on import copy_of

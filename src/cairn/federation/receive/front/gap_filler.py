@@ -30,8 +30,8 @@ from cairn.federation.fetch.shard.fetch_requests import attend
 from cairn.federation.fetch.shard.gaps import Stashed, Step, Survey, cross, stash
 from cairn.federation.fetch.shard.long_gaps import Page, take_page
 from cairn.federation.fetch.shard.merges import better_sources
-from cairn.federation.fetch.shard.releasing import is_passing
 from cairn.federation.fetch.shard.successions import Crossed, note_answered, note_unanswered
+from cairn.federation.judge.shard.judging import is_passing
 from cairn.federation.receive.front.receiver import Receiver
 from cairn.federation.receive.shard.receiving import (
     settle_unverified,

@@ -9,14 +9,8 @@ from itertools import islice
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import key_of
-from cairn.federation.fetch.shard.releasing import (
-    absent_parents,
-    first_needs,
-    release,
-    release_children,
-    sort_event,
-    verdict_on,
-)
+from cairn.federation.fetch.shard.releasing import release, release_children, sort_event
+from cairn.federation.judge.shard.judging import absent_parents, first_needs, verdict_on
 from cairn.federation.receive.shard import peers
 from cairn.federation.receive.shard.crossed_joins import tell_if_void
 from cairn.federation.receive.shard.removals import removes_member

@@ -9,7 +9,8 @@ from itertools import islice
 
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
-from cairn.federation.fetch.shard.releasing import absent_parents, judge, release
+from cairn.federation.fetch.shard.releasing import judge, release
+from cairn.federation.judge.shard.judging import absent_parents
 from cairn.protocol.auth import check_against_state
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.events import Event

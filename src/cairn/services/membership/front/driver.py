@@ -10,7 +10,7 @@ from cairn.accounts.memberships import Membership, declined_id, membership_in
 from cairn.cluster.front import Front
 from cairn.federation.client import endpoint
 from cairn.federation.errors import Refused, RemoteError, Unreachable
-from cairn.federation.fetch.shard.releasing import is_passing
+from cairn.federation.judge.shard.judging import is_passing
 from cairn.federation.send.shard import absences
 from cairn.federation.verify.front.reserving import NoSpace
 from cairn.protocol.canonical import JsonObject, decode_object

@@ -12,7 +12,7 @@ from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, parts_of
 from cairn.cluster.tasks.queue import Task, finish_task, schedule_task
-from cairn.federation.fetch.shard import hidden_redactions
+from cairn.federation.judge.shard import hidden_redactions
 from cairn.protocol.events import Event
 from cairn.protocol.identifiers import server_of
 from cairn.rooms.model import ACCEPTED, Entry
