@@ -7,6 +7,7 @@ Each run ends with a cutover, and compares every room's state and history with S
 
 import itertools
 import json
+import re
 import tempfile
 import threading
 import time
@@ -106,9 +107,8 @@ class Bench:
             self.figures["cpu_us_per_event"] = round(usage.cpu_s.total() * 1e6 / events)
 
     def cut_over(self, *more):
-        return json.loads(self.cairn.must("move", "cutover", "--json", *more, timeout=DAY_S))[
-            "pause_s"
-        ]
+        said = self.cairn.must("move", "cutover", *more, timeout=DAY_S)
+        return float(re.search(r"Writes waited for ([0-9.]+) s", said)[1])
 
     def history(self, room_id):
         events, path, start = [], f"/rooms/{q(room_id)}/messages?dir=b&limit=1000", ""

@@ -118,7 +118,8 @@ def cut_over(
     async def work(operator: ImportOperator) -> ImportStatus:
         await _require_running(operator.access)
         fence_s = LONG_FENCE_S if may_pause_long else FENCE_S
-        pause_s = await operator.cut_over(accepted, is_rehearsal, is_forced, fence_s)
+        with show_progress() as tell:
+            pause_s = await operator.cut_over(accepted, is_rehearsal, is_forced, fence_s, tell)
         return msgspec.structs.replace(await operator.status(), pause_s=pause_s)
 
     return _operate(directory, source, work)

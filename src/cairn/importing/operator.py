@@ -141,23 +141,33 @@ class ImportOperator:
 
     async def copy(self, bytes_per_s: int, tell: Callable[[str], None]) -> None:
         """After `begin`."""
-        progress, tasks = await self._started(), Tasks()
+        progress = await self._started()
         async with self._copier(bytes_per_s) as copier:
+            await self._copy(copier, progress, tell)
 
-            async def report() -> None:
-                done, total = copier.gauge.counts()
-                progress.per_s, progress.left_s = pace = copier.gauge.pace(monotonic_s())
+    async def _copy(
+        self, copier: Copier, progress: ImportProgress, tell: Callable[[str], None]
+    ) -> Comparison:
+        async def report() -> None:
+            done, total = copier.gauge.counts()
+            progress.per_s, progress.left_s = pace = copier.gauge.pace(monotonic_s())
+            if total:
                 text = f"Copying {progress.stage}: {done:,} of {total:,}.{describe_pace(*pace)}"
                 tell(text + " Waiting for room in the budget." * copier.writer.is_waiting_for_room)
 
-            tasks.repeat(report, TELL_INTERVAL_S)
-            try:
-                await copy_everything(copier, progress, lambda: self._save(progress))
-            finally:
-                tasks.cancel()
+        (tasks := Tasks()).repeat(report, TELL_INTERVAL_S)
+        try:
+            return await copy_everything(copier, progress, lambda: self._save(progress))
+        finally:
+            tasks.cancel()
 
     async def cut_over(
-        self, accepted: Collection[str], is_rehearsal: bool, is_forced: bool, fence_s: int
+        self,
+        accepted: Collection[str],
+        is_rehearsal: bool,
+        is_forced: bool,
+        fence_s: int,
+        tell: Callable[[str], None],
     ) -> float | None:
         """Gives the seconds for which a running Synapse's writes waited."""
         database = self._database
@@ -174,7 +184,8 @@ class ImportOperator:
             await refuse_if_running(database, self._config)
         self._accepted = accepted
         may_decide = not seal.is_handed_over
-        async with self._takeover(progress, is_forced, fence_s, may_decide) as steps:
+        async with self._takeover(progress, is_forced, fence_s, may_decide, tell) as steps:
+            tell("Cutting over")
             if may_decide and not is_rehearsal:
                 await empty_expired(steps.copier)
             if may_decide:
@@ -229,14 +240,19 @@ class ImportOperator:
 
     @asynccontextmanager
     async def _takeover(
-        self, progress: ImportProgress, is_forced: bool, fence_s: int, may_decide: bool
+        self,
+        progress: ImportProgress,
+        is_forced: bool,
+        fence_s: int,
+        may_decide: bool,
+        tell: Callable[[str], None] = lambda _: None,
     ) -> AsyncIterator[Takeover]:
         async with self._copier(math.inf) as copier:
             comparison = Comparison(copier, bool(progress.live))
             if may_decide:
                 await self._refuse_blockers(progress)
                 follow_settings(self._config, progress)
-                comparison = await copy_everything(copier, progress, lambda: self._save(progress))
+                comparison = await self._copy(copier, progress, tell)
                 await self._review(copier, comparison, progress)
             async with connect_database(self._config, self._database.url) as second:
                 fence = Fence(second, progress.attempt, fence_s)

@@ -47,6 +47,8 @@ _SCAN = f"""SELECT key, array_agg(ctid)::text, count(*) FROM (
     SELECT ctid, key, item FROM {CHANGES_TABLE}
     WHERE part >= %(part)s AND part <= %(part)s AND {_IS_DUE} ORDER BY part LIMIT %(limit)s
 ) due GROUP BY key, item ORDER BY key, item"""
+_QUEUED_PARTS = f"""SELECT name FROM unnest(%(names)s::text[]) name
+WHERE name = (SELECT part FROM {CHANGES_TABLE} WHERE part >= name ORDER BY part LIMIT 1)"""
 _AT_PLACES = f"ctid = ANY(%(places)s::tid[]) AND part || '' = %(part)s AND {_IS_DUE}"
 _TAKE = f"""WITH taken AS (DELETE FROM {CHANGES_TABLE} WHERE {_AT_PLACES} RETURNING key, item)
 SELECT key, item, count(*) FROM taken GROUP BY 1, 2"""
@@ -88,13 +90,18 @@ async def catch_up(copy_round: Callable[[], Awaitable[int]], few: int = 0) -> No
 async def copy_changes(copier: Copier) -> int:
     """At least all that were committed before the call. Gives their number."""
     before = copier.followed
+    names = [part.name for part in (*OF_ROOMS, MEMBERSHIPS, *OTHERS)]
+    queued = await copier.database.column(_QUEUED_PARTS, names=names)
     await copy_events(copier)
-    for part in OF_ROOMS:
-        await _copy_part(copier, part, partial(with_all_events, copier))
+
+    async def copy_parts(parts: list[Followed], opening: Opening) -> None:
+        for part in (each for each in parts if each.name in queued):
+            await _copy_part(copier, part, opening)
+
+    await copy_parts(OF_ROOMS, partial(with_all_events, copier))
     await copier.writer.await_posts()  # Rooms tell accounts of memberships.
-    await _copy_part(copier, MEMBERSHIPS, partial(with_all_memberships, copier))
-    for part in OTHERS:
-        await _copy_part(copier, part, copier.database.snapshot)
+    await copy_parts([MEMBERSHIPS], partial(with_all_memberships, copier))
+    await copy_parts(OTHERS, copier.database.snapshot)
     if copier.followed - before > FEW_CHANGES:
         await tidy_queue(copier.database)
     return copier.followed - before

@@ -22,8 +22,9 @@ _RECEIVED = f"""SELECT origin, (array_agg(message_id ORDER BY received_ts DESC))
 FROM device_federation_inbox
 WHERE received_ts > (SELECT max(received_ts) FROM device_federation_inbox) - {LAST_MOMENTS_MS}
 GROUP BY 1"""
-_WAITING = f"""SELECT user_id, message_json FROM device_inbox
+_WAITING = f"""SELECT stream_id, user_id FROM device_inbox
 ORDER BY stream_id DESC LIMIT {LAST_MESSAGES}"""
+_MESSAGES = "SELECT stream_id, message_json FROM device_inbox WHERE stream_id = ANY(%(at)s::int8[])"
 
 
 class _Message(msgspec.Struct, gc=False):
@@ -34,12 +35,14 @@ _decode_message = msgspec.json.Decoder(_Message).decode
 
 
 class DeliveryCopy:
-    """Each pass after the first writes only what is new."""
+    """Each pass after the first reads and writes only the new messages."""
 
     def __init__(self, copier: Copier) -> None:
         self._copier = copier
         self._copied: dict[str, tuple[set[str], set[str]]] = {}
         """By server: message IDs, and the users for whom they are all copied."""
+        self._origins: dict[int, str] = {}
+        """By position. The messages at one position came in one request."""
 
     async def copy(self) -> None:
         received = {origin: set(ids) for origin, ids in await self._copier.database.rows(_RECEIVED)}
@@ -64,9 +67,14 @@ class DeliveryCopy:
 
     async def _read_recipients(self) -> dict[str, set[str]]:
         """By the sender's server."""
-        recipients = defaultdict[str, set[str]](set)
-        async for rows in self._copier.database.pages(_WAITING):
-            for user_id, text in rows:
+        database, recipients = self._copier.database, defaultdict[str, set[str]](set)
+        waiting = await database.rows(_WAITING)
+        origins = self._origins = {at: self._origins.get(at, "") for at, _ in waiting}
+        unread = [at for at in origins if not origins[at]]
+        async for rows in database.pages(_MESSAGES, at=unread):
+            for at, text in rows:
                 with suppress(msgspec.DecodeError, RecursionError):  # It is not copied either.
-                    recipients[_decode_message(text).sender.partition(":")[2]].add(user_id)
+                    origins[at] = _decode_message(text).sender.partition(":")[2]
+        for at, user_id in waiting:
+            recipients[origins[at]].add(user_id)
         return recipients

@@ -1,0 +1,53 @@
+# Catching up in steps, and a fence that does not scan
+
+**Problem.** 0.7.0 could not finish the move of a large Synapse.
+
+- Beside forty rooms of 50,000 memberships and 300 sending servers, the fenced work took 9.2 s, and the cutover was refused.
+  Any change of membership made it read a room's memberships again, and it searched the same 10,000 to-device messages once for each server.
+- Taking 100,000 and a million rows from the queue cost 0.2 and 13.6 s, as each take passed over all that were deleted before.
+  It was one transaction, so a crash repeated all of it, and PostgreSQL could not vacuum.
+
+## The fence
+
+The first diagnosis named those two scans. Reading found three more, which need live traffic to show:
+the members of any room with an event that the sender had not reached, the members of each room of a user whose device change was not yet addressed, and every debt to every dead server.
+
+| What is needed | How it is had now |
+|---|---|
+| A room's servers, and their first joins | Rooms of over 1,000 memberships are read once, before writes wait. Later changes are folded in from a position kept for each room. Smaller rooms are read afresh |
+| Debts | Only rooms with events past the sender's last position are read again, and those in which a server with a new success was behind. From level 8 only the debts that differ are written |
+| To-device messages that may come again | One pass before the fence, and then only new messages and new pairs of a message and a member |
+
+One position for all rooms lost: a join that commits late would be missed, and the old margin of 1,000 positions was a guess. Within a room commits are in order.
+One witness for each server lost to a count of its members: when the witness leaves, finding another is a scan.
+
+Behind the fence these still grow, though not with rooms or events: one row for each known server, and the counts of losses, which read the tables of accounts, tokens and pushers.
+
+## The queue
+
+| Option | Outcome |
+|---|---|
+| A serial key, taken in ranges (a trial: 1.8 s for a million rows) | Lost. A row can commit after a higher one, so a cursor skips it. It rewrites a table that 0.7.0's triggers are filling. And a receipt that changed 1,000 times is copied in many steps |
+| An index on part, key and item | Lost, by reasoning. Each write of Synapse's would touch a random page of an index that grows by gigabytes a day |
+| Letting the first copy run on to Synapse's own persisted position | Lost, by reasoning. If that position is ever too high, a room passes over an event for good |
+| **Events by an index on their position, and all else by sorted scans of a million rows** | Chosen. No cursor into the queue is kept, and the triggers and columns are 0.7.0's |
+
+**Events.** A step reads the lowest queued positions and their events in one short snapshot. Those are each room's next, whatever has yet to commit. It writes to the shards with no snapshot open, and then deletes its rows.
+The readers of the first copy share this by room. A queue of 0.7.0's gets the index concurrently, and 0.7.0 can still use it.
+
+**All else.** A held cursor lists a million rows, grouped by subject, so repeats are copied once. Each step deletes some of them by their places, copies what the deleted rows name from the same snapshot, and commits.
+A receipt or a state may name a new event, so such a step first copies the events that its snapshot has. The comparison and the last pass over rooms go in the same steps.
+
+Strictly, this is not linear: the queue is vacuumed after each million rows, and a vacuum reads its whole indexes. That is a few seconds beside minutes of copying.
+
+**What it costs.** Synapse's write of an event adds an entry to one more index. A step ends only between groups of subjects, so its snapshot lasts while it waits for the budget, the rate or a node.
+Cancelling a late step lost: a write that it had sent could land after the retry's.
+
+## The forecast
+
+`check` assumed 2,500 events a second whatever the cluster. It now adds up costs: 400 µs an event in shard workers, shared among nodes except for the busiest room, or else the time of reading, if that is longer.
+The others are from one run each on 0.7.0: 5 µs a row of state groups, 15 µs an entry of current state, 17 ms an account, and 42 µs a backed-up key, or 12 to compare it.
+That nodes divide the time is **not measured**, as all runs had four cores.
+
+## Measurements
+
