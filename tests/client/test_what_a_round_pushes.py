@@ -45,7 +45,7 @@ async def test_it_is_not_crowded_out(tmp_path, sender, first):
     async with LocalCluster(tmp_path, shards=1) as local:
         found, positions = await local.on_shard(0, check)
     sender._call = AsyncMock(return_value=found)
-    sender._rooms.unread = {"!room": Unread(positions[-1], {"main": [1, 0, positions[0]]})}
+    sender._rooms.counts.unread = {"!room": Unread(positions[-1], {"main": [1, 0, positions[0]]})}
     pushed = await sender._from_room("!room", {})
     assert pushed == (positions[:1] if first == "unread" else positions)
 

@@ -261,7 +261,9 @@ class _Sender:
 
     def _counts(self) -> list[Unread]:
         hub, reader = self._hub, self._watcher.reader
-        return [count for room, count in self._rooms.unread.items() if hub.is_in(reader, room)]
+        return [
+            count for room, count in self._rooms.counts.unread.items() if hub.is_in(reader, room)
+        ]
 
     def _unread(self) -> int:
         memberships = self._watcher.reader.memberships
@@ -275,9 +277,9 @@ class _Sender:
     async def _count_quiet_rooms(self) -> bool:
         """A sync counts only the rooms that have had news. False if a shard has not answered."""
         rooms, cluster = self._rooms, self._hub.front.cluster
-        uncounted = list(self._watcher.reader.joined_rooms() - rooms.unread.keys())
+        uncounted = list(self._watcher.reader.joined_rooms() - rooms.counts.unread.keys())
         counts, is_whole = await count_rooms(cluster, rooms.viewer, uncounted)
-        rooms.add_counts(counts)
+        rooms.counts.add(counts)
         return is_whole
 
     def _passed(self, room_id: str, before: dict[int, int], known: Token) -> dict[int, int]:
@@ -289,7 +291,8 @@ class _Sender:
         return before
 
     async def _from_room(self, room_id: str, before: dict[int, int]) -> list[gateway.Message]:
-        shard, unread = self._hub.front.cluster.shard_of(room_id), self._rooms.unread.get(room_id)
+        shard = self._hub.front.cluster.shard_of(room_id)
+        unread = self._rooms.counts.unread.get(room_id)
         since = max(before.get(shard, 0), self._sent.get(room_id, 0))
         since = self._unsearched.pop(room_id, since)
         if unread is not None and unread.unjudged:

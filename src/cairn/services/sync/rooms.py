@@ -17,7 +17,7 @@ from cairn.protocol.errors import MatrixError
 from cairn.rooms.history.cursors import position_token
 from cairn.rooms.sync.catch_up import Answer, Question, Want, count_unread
 from cairn.rooms.sync.missed_redactions import NOTHING, UNKNOWN, Owed
-from cairn.rooms.views.news import QUIET, News, Unread, View, Viewer
+from cairn.rooms.views.news import QUIET, News, View, Viewer
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
@@ -25,14 +25,14 @@ from cairn.services.sync import arrears
 from cairn.services.sync.asking import ask_in_parts
 from cairn.services.sync.counting import (
     FINISHING_S,
-    Unfinished,
-    catch_up_count,
     finish_counts,
     mark_of_preferences,
 )
 from cairn.services.sync.excerpts import Excerpt
 from cairn.services.sync.harvest import Fetched, Harvest, Scope
 from cairn.services.sync.recent import has_seen_all
+from cairn.services.sync.rollbacks import TagChecks
+from cairn.services.sync.room_counts import RoomCounts
 from cairn.services.sync.tail import Tail
 from cairn.services.sync.watcher import Watcher
 from cairn.services.sync_tokens import COUNTED_BY, LOST, MAX_NAMED_ROOMS, UNBEGUN, Token
@@ -70,25 +70,16 @@ class RoomReader:
         """Rooms whose timeline the device has had, and is no longer being sent."""
         self.began: dict[int, int] = {}
         """See `Window.began`."""
-        self.unread: dict[str, Unread] = {}
         self._watcher = watcher
         self._scope = scope
         self.viewer = Viewer(watcher.reader.user_id, watcher.author)
         self._asking: dict[int, asyncio.Task[Fetched]] = {}
-        self._miscounted: set[str] = set()
-        """Rooms whose counts the device lacks, or may have by rules which have since changed."""
-        self._unfinished = Unfinished(watcher.wake)
-        self._mark = mark_of_preferences(self.viewer)
-        self._counted_by: int | None = None
-        """The mark by which the device has, or is being sent, its counts."""
+        self.counts = RoomCounts(watcher, scope, self.viewer)
         self._late: set[int] = set()
         """Shards that were asked for an earlier harvest, and so perhaps an earlier request."""
         self._patient_until = self._reread_at = 0.0
         self._is_strict = False
-        self._heard = watcher.hub.front.cluster.tags
-        """Of the histories from which the token has its positions."""
-        self._doubted: set[int] = set()
-        """Shards that must judge the token's tag before any of their rooms is read."""
+        self._tags = TagChecks(watcher)
 
     async def recheck_tags(self) -> None:
         """Waits only for the user's own shard. Each of the others is checked when it is asked.
@@ -96,35 +87,16 @@ class RoomReader:
         A session on a front-only node outlives a rollback of the storage nodes.
         """
         watcher = self._watcher
-        if watcher.hub.front.cluster.tags is not self._heard:
+        if self._tags.are_outdated():
             watcher.moved.update(self._asking)
             self.stop()
-            self._take_latest_tags()
-            self._doubt_tags()
-        if self._doubted and watcher.reader.home in self._doubted:
-            await self._check_tag(watcher.reader.home)
-
-    def _doubt_tags(self) -> None:
-        cluster = self._watcher.hub.front.cluster
-        self._heard, self._doubted = cluster.tags, self.token.unheard_tags(cluster)
-
-    async def _check_tag(self, shard: int) -> None:
-        cluster = self._watcher.hub.front.cluster
-        heard = cluster.tags[shard]
-        await self.token.check_tag(cluster, shard)
-        if heard is not self._heard[shard]:
-            self._heard = (*self._heard[:shard], heard, *self._heard[shard + 1 :])
-        self._doubted.discard(shard)
-
-    def _take_latest_tags(self) -> None:
-        """But for those that are in doubt."""
-        tags, heard, doubted = self.token.tags, self._heard, self._doubted
-        for shard in self.token.eras:
-            if (recent := heard[shard].recent) and shard not in doubted:
-                tags[shard] = recent[-1]
+            self._tags.give_latest(self.token)
+            self._tags.doubt(self.token)
+        if self._tags.doubted and watcher.reader.home in self._tags.doubted:
+            await self._tags.check(self.token, watcher.reader.home)
 
     def token_for_client(self) -> str:
-        self._take_latest_tags()
+        self._tags.give_latest(self.token)
         if self.is_first:
             self.token.streams[UNBEGUN] = 1
         return self.token.text()
@@ -138,7 +110,7 @@ class RoomReader:
         self.is_first = token is None or (UNBEGUN in token.streams and not has_rooms)
         if not (self.is_first or has_rooms):
             self.token.streams[LOST] = 1
-        self._doubt_tags()
+        self._tags.doubt(self.token)
         self._patient_until = monotonic_s() + RESUMING_GRACE_S
         watcher, reader = self._watcher, self._watcher.reader
         watcher.changed.clear()
@@ -146,10 +118,7 @@ class RoomReader:
         watcher.moved.update(self.token.redactions, self.token.backlog)
         watcher.moved.update(map(watcher.hub.front.cluster.shard_of, self.token.unlisted))
         self.unsent.clear()
-        self._miscounted.clear()
-        if (counted_by := self.token.streams.get(COUNTED_BY)) != self._counted_by:
-            self._counted_by = counted_by
-            self.unread.clear()
+        self.counts.resume(self.token)
         for shard, rooms in reader.memberships.items():
             known = self._known_in(shard)
             for room_id, membership in rooms.items():
@@ -184,11 +153,13 @@ class RoomReader:
         viewer, reader = self.viewer, self._watcher.reader
         if viewer.ignored is not reader.ignored or viewer.rules is not reader.rules:
             self.viewer = Viewer(viewer.user_id, viewer.device_id, reader.ignored, reader.rules)
-            self._mark = mark_of_preferences(self.viewer)
-        if self._counted_by != self._mark:
-            self._recount_all()
-        if due := self._unfinished.take_due():
-            self._recount(due)
+            self.counts.mark = mark_of_preferences(self.viewer)
+        if self.counts.counted_by != self.counts.mark:
+            self.counts.recount_all()
+            self._watcher.moved.update(self._asking)
+            self.stop()
+        if due := self.counts.unfinished.take_due():
+            self.counts.recount(due)
         if self.token.owed and (is_strict or monotonic_s() >= self._reread_at):
             self._reread_at = monotonic_s() + REREAD_S
             shard_of = self._watcher.hub.front.cluster.shard_of
@@ -215,28 +186,6 @@ class RoomReader:
         limited = [tail for tail, excerpt in plan if excerpt.news.is_limited]
         return {tail.shard for tail in limited if self._scope.view_of(tail.room_id).may_grow}
 
-    def _recount(self, room_ids: set[str]) -> None:
-        self._miscounted |= room_ids
-        self._watcher.moved.update(map(self._watcher.hub.front.cluster.shard_of, self._miscounted))
-
-    def add_counts(self, counts: dict[str, Unread]) -> None:
-        self.unread |= counts
-        if self._unfinished.room_ids or any(count.unjudged for count in counts.values()):
-            self._unfinished.review(self.unread, self._is_counted)
-            self._miscounted |= self._unfinished.room_ids
-
-    def _is_counted(self, room_id: str) -> bool:
-        return room_id in self._watcher.reader.tails and self._scope.view_of(room_id) is not QUIET
-
-    def _recount_all(self) -> None:
-        watcher = self._watcher
-        if self._counted_by is not None:
-            self._recount(watcher.reader.joined_rooms())
-        self._counted_by = self._mark
-        self.unread.clear()
-        watcher.moved.update(self._asking)
-        self.stop()
-
     def _drop_outdated(self) -> bool:
         """Late answers that may have the text of an event which has been redacted since.
 
@@ -261,7 +210,7 @@ class RoomReader:
     def _can_use(self, tail: Tail | None) -> bool:
         """A token from an era that the tail does not know must first be judged by the shard."""
         token = self.token
-        if tail is None or tail.room_id in token.owed or tail.shard in self._doubted:
+        if tail is None or tail.room_id in token.owed or tail.shard in self._tags.doubted:
             return False
         if (era := token.eras.get(tail.shard, 0)) == tail.lineage.current:
             return True
@@ -303,7 +252,7 @@ class RoomReader:
         for shard, task in list(self._asking.items()):
             if task.done() and (fetched := task.result()).is_in_tails:
                 del self._asking[shard]
-                self.add_counts(fetched.answer.unread)
+                self.counts.add(fetched.answer.unread)
                 for tail in fetched.tails:
                     if self._watcher.reader.tails.get(tail.room_id) is tail:
                         self._watch(tail)
@@ -318,18 +267,11 @@ class RoomReader:
         try:
             excerpt = tail.excerpt(since, view, self.viewer)
             if excerpt and is_counted and view is not QUIET:
-                return excerpt if self._count(tail, view, excerpt) else None
+                return excerpt if self.counts.catch_up(tail, view, self.viewer, excerpt) else None
             return excerpt
         except Exception:
             logger.exception("The latest events of %s could not be read", tail.room_id)
             return None
-
-    def _count(self, tail: Tail, view: View, excerpt: Excerpt) -> bool:
-        unread = self.unread.get(tail.room_id)
-        if unread is not None and catch_up_count(unread, tail, view, self.viewer, excerpt):
-            return True
-        self.unread.pop(tail.room_id, None)
-        return False
 
     async def _wait_for_shards(self, is_strict: bool) -> None:
         patience_s = CALL_PATIENCE_S if is_strict else self._patient_until - monotonic_s()
@@ -352,12 +294,7 @@ class RoomReader:
                 eras[tail.shard] = tail.lineage.current
         if self._asking or self.token.behind or watcher.reader.position > self.token.memberships:
             self._take_answers(harvest)
-        if self._miscounted:
-            self._miscounted &= watcher.reader.joined_rooms()
-        if self._unfinished.room_ids:
-            self.token.streams[COUNTED_BY] = 0  # So that any other session counts again.
-        elif not self._miscounted:
-            self.token.streams[COUNTED_BY] = self._mark
+        self.counts.note_in(self.token)
         self.is_first = False
         self.token.streams.pop(UNBEGUN, None)
         self._patient_until = min(self._patient_until, monotonic_s() + GRACE_S)
@@ -378,15 +315,15 @@ class RoomReader:
                 harvest.rolled_back += (shard,)
             harvest.joined += [Excerpt(_gap(room_id, fetched)) for room_id in fetched.gaps]
             harvest.joined += map(Excerpt, fetched.answer.joined)
-            if recounted := self._miscounted & {tail.room_id for tail in fetched.tails}:
-                self._miscounted -= recounted
+            if recounted := self.counts.miscounted & {tail.room_id for tail in fetched.tails}:
+                self.counts.miscounted -= recounted
                 harvest.recounted |= recounted
                 recounted -= {news.room_id for news in fetched.answer.joined}
                 harvest.joined += [Excerpt(News(room_id)) for room_id in recounted]
             harvest.left += fetched.answer.left
-            self.add_counts(fetched.answer.unread)
+            self.counts.add(fetched.answer.unread)
             for news in fetched.answer.left:
-                self.unread.pop(news.room_id, None)
+                self.counts.unread.pop(news.room_id, None)
                 if (held := fetched.outside.get(news.room_id)) and not held.room_position:
                     # No room holds it. With it at the end, a client is left with the right
                     # membership in whichever order it reads the two sections.
@@ -472,8 +409,8 @@ class RoomReader:
                 fetched.answer.era = ANY_ERA
                 return fetched
             try:
-                if shard in self._doubted:
-                    await self._check_tag(shard)
+                if shard in self._tags.doubted:
+                    await self._tags.check(self.token, shard)
                     question.era = self.token.eras.get(shard, 0)
                     continue
                 fetched.tails = await hub.follow_rooms(reader, joined)
@@ -505,7 +442,7 @@ class RoomReader:
             return False
         if shard in self.token.redactions or shard in self.token.backlog or fetched.continued:
             return False
-        if any(tail.room_id in self._miscounted for tail in tails):
+        if any(tail.room_id in self.counts.miscounted for tail in tails):
             return False
         if shard in hub.tails.mending or not all(map(self._can_use, tails)):
             return False
@@ -522,7 +459,7 @@ class RoomReader:
             for tail in tails
             if (tail.chunks_after(since) or tail in self._watcher.changed)
             and view_of(tail.room_id) is not QUIET
-            and tail.room_id not in self.unread
+            and tail.room_id not in self.counts.unread
         ]
         if uncounted:
             fetched.answer.unread = await hub.front.cluster.call(
@@ -555,7 +492,7 @@ class RoomReader:
         """Put each room that has anything to tell in the question, or else in `outside`."""
         views: dict[View, int] = {}
         # Counting is the dear part, so a quiet room waits until something happens in it.
-        stirred = {tail.room_id for tail in self._watcher.changed} | self._miscounted
+        stirred = {tail.room_id for tail in self._watcher.changed} | self.counts.miscounted
         question.wants, is_first = [], question.since is None
         for room_id, row in rooms.items():
             held = as_shown(self.viewer.user_id, row, self._watcher.reader.ignored)
@@ -569,7 +506,9 @@ class RoomReader:
             if is_joined or goes_on or ((is_news or is_unsent) and not held.shown):
                 index = views.setdefault(view, len(views))
                 want = Want(room_id, held.room_position, not is_joined, is_news, is_unsent, index)
-                is_uncounted = room_id not in self.unread or room_id in self._unfinished.room_ids
+                is_uncounted = (
+                    room_id not in self.counts.unread or room_id in self.counts.unfinished.room_ids
+                )
                 want.needs_count = room_id in stirred and is_uncounted
                 if rest:
                     fetched.continued.add(room_id)

@@ -236,7 +236,7 @@ class _Session(Session):
         await self._check_token()
         harvest = await harvest_around_echoes(self._rooms, self._watcher, is_strict)
         self._style.counts.doubt(harvest.recounted)
-        reply.add_joined(harvest.joined, self._rooms.unread)
+        reply.add_joined(harvest.joined, self._rooms.counts.unread)
         self._limited = {
             news.room_id: news.prev_batch
             for excerpt in harvest.joined
@@ -255,7 +255,7 @@ class _Session(Session):
         if self._account.is_stale(token, reply) and await self._account.read(token, reply):
             return None
         if reply.uncounted:
-            known, cluster = self._rooms.unread, self._hub.front.cluster
+            known, cluster = self._rooms.counts.unread, self._hub.front.cluster
             unknown = [room_id for room_id in reply.uncounted if room_id not in known]
             counted, _ = await count_rooms(cluster, self._rooms.viewer, unknown)
             reply.add_counts(known | counted)

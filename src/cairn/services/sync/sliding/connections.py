@@ -344,7 +344,7 @@ class _Connection(Session):
             lists.add(news := excerpt.news)
             if (view := views.get(news.room_id)) and news.room_id not in unsent:
                 fields = results.room_fields(front, excerpt, view, request.user_id, is_live)
-                unread = if_finished(self._rooms.unread.get(news.room_id))
+                unread = if_finished(self._rooms.counts.unread.get(news.room_id))
                 if self._counts.must_tell(news, unread) or fields:
                     told[news.room_id] = fields or results.NO_EVENTS
                 if news.is_snapshot:
@@ -358,7 +358,7 @@ class _Connection(Session):
         rooms, direct = {}, self._account.labels.direct
         for room_id, fields in told.items():
             tail = self._reader.tails.get(room_id)
-            unread = if_finished(self._rooms.unread.get(room_id))
+            unread = if_finished(self._rooms.counts.unread.get(room_id))
             card = tail.card if tail else self._selection.cards[room_id]
             rooms[room_id] = results.finished_room(
                 fields, card.bumped_ms, unread, room_id in direct
