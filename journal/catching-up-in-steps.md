@@ -35,13 +35,15 @@ Behind the fence these still grow, though not with rooms or events: one row for 
 **Events.** A step reads the lowest queued positions and their events in one short snapshot. Those are each room's next, whatever has yet to commit. It writes to the shards with no snapshot open, and then deletes its rows.
 The readers of the first copy share this by room. A queue of 0.7.0's gets the index concurrently, and 0.7.0 can still use it.
 
-**All else.** A held cursor lists a million rows, grouped by subject, so repeats are copied once. Each step deletes some of them by their places, copies what the deleted rows name from the same snapshot, and commits.
+**All else.** A held cursor lists a million rows, grouped by subject, so repeats are copied once. Each step reads some of them by their places, copies what they name from the same snapshot, deletes them and commits.
 A receipt or a state may name a new event, so such a step first copies the events that its snapshot has. The comparison and the last pass over rooms go in the same steps.
 
 Strictly, this is not linear: the queue is vacuumed after each million rows, and a vacuum reads its whole indexes. That is a few seconds beside minutes of copying.
 
-**What it costs.** Synapse's write of an event adds an entry to one more index. A step ends only between groups of subjects, so its snapshot lasts while it waits for the budget, the rate or a node.
-Cancelling a late step lost: a write that it had sent could land after the retry's.
+**What it costs.** Synapse's write of an event adds an entry to one more index. A step ends between groups of 32 subjects, or of one large room, so a slow group makes a long snapshot.
+
+The exception is a full budget, which can hold a write for ten minutes. In a snapshot older than 30 s that wait raises `Stalled`: the step commits the groups that are done, waits outside, and begins its group again.
+Cancelling any late step lost, as a write that it had sent could land after the retry's, and a group that is simply slow would never end. Starting the command again lost, as it repeats the whole comparison.
 
 ## The forecast
 

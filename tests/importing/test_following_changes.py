@@ -3,6 +3,8 @@
 import json
 import threading
 
+import pytest
+
 from cairn.accounts.memberships import Membership, record, rooms_of
 from cairn.importing.shard.accounts import copy_membership
 from cairn.importing.shard.phase import begin_import
@@ -23,7 +25,24 @@ if "move" in sys.orig_argv:
 """
 
 
-def test_what_is_removed_or_replaced_during_the_copy_does_not_come_back(world):
+STALLS = """
+import itertools, sys
+if "move" in sys.orig_argv:
+    from cairn.importing import writer
+    from cairn.importing.synapse import database
+    database.OLD_SNAPSHOT_S, turns, make_room = 0, itertools.count(1), writer.Writer.make_room
+
+    async def stall_ever_more_rarely(self, *arguments):
+        if not self.may_wait() and next(turns) ** 0.5 % 1 == 0:
+            raise writer.Stalled
+        await make_room(self, *arguments)
+
+    writer.Writer.make_room = stall_ever_more_rarely
+"""
+
+
+@pytest.mark.parametrize("budget", ["roomy", "stalling"])
+def test_what_is_removed_or_replaced_during_the_copy_does_not_come_back(world, monkeypatch, budget):
     synapse = OldServer(world, experimental_features={"msc4293_enabled": True}).start()
     ada, name = become_admin(synapse, "ada"), synapse.server_name
     bob, closed, spammer = (Member(synapse, each) for each in ("bob", "closed", "spammer"))
@@ -62,6 +81,9 @@ def test_what_is_removed_or_replaced_during_the_copy_does_not_come_back(world):
     erased = restored.say(room, "erased")
     restored.ok("POST", "/account/deactivate", {"auth": restored.proof, "erase": True})
 
+    if budget == "stalling":
+        (world.root / "sitecustomize.py").write_text(STALLS)
+        monkeypatch.setenv("PYTHONPATH", str(world.root))
     ada.server = bob.server = cairn = synapse.begin_live_move()
 
     def claim():

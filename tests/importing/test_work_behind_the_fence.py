@@ -2,9 +2,12 @@
 
 import asyncio
 import json
+import math
 import random
 from types import SimpleNamespace
+from unittest.mock import MagicMock
 
+from cairn.cluster.budget.pacing import Lane
 from cairn.importing.shard.accounts import copy_deliveries
 from cairn.importing.synapse import rosters, steps
 from cairn.importing.synapse.config import read_config
@@ -12,6 +15,7 @@ from cairn.importing.synapse.copier import Copier
 from cairn.importing.synapse.database import connect_database
 from cairn.importing.synapse.debts import DebtCopy
 from cairn.importing.synapse.deliveries import DeliveryCopy
+from cairn.importing.writer import Writer, several_at_once
 from cairn.services.accounts.to_device import delivery_name
 from tests.rigs.members import Member
 from tests.rigs.moving_in import OldServer
@@ -150,6 +154,31 @@ async def deliveries_are_written_once(sql, copier):
     assert sorted(written) == sorted([*wanted, delivery_name("b.test:8448", "2", "@bob")])
 
 
+async def a_stalled_step_waits_outside_its_snapshot(database, monkeypatch):
+    monkeypatch.setattr("cairn.importing.synapse.database.OLD_SNAPSHOT_S", 0)
+    charter = MagicMock(shard_count=1, **{"roster.storage.return_value": [MagicMock()]})
+    writer, story = Writer(MagicMock(charter=charter), math.inf, 1), []
+    view = SimpleNamespace(is_divided=True, pace=None)
+    writer.cluster = SimpleNamespace(view=view, heard_at=math.inf)
+
+    def may_wait():
+        if not database.is_in_snapshot:  # Only now does compaction free some room.
+            view.pace = dict.fromkeys(Lane, 10**9)
+        return database.may_wait()
+
+    async def work(item):
+        if item == "on its way":
+            await database.rows("SELECT pg_sleep(0.05)")
+        else:
+            await writer.make_room(1, Lane.WRITES)
+        story.append(item)
+
+    writer.may_wait, copier = may_wait, Copier(None, database, writer)
+    groups = [["on its way", "needs room"]]
+    await steps.in_steps(copier, groups, database.snapshot, lambda it: several_at_once(it, work))
+    assert sorted(story) == ["needs room", "on its way", "on its way"]
+
+
 async def test_later_passes_read_little_and_miss_nothing(world, monkeypatch):
     monkeypatch.setattr(rosters, "LARGE_ROOM", 0)
     synapse = await asyncio.to_thread(OldServer(world).start)
@@ -161,6 +190,7 @@ async def test_later_passes_read_little_and_miss_nothing(world, monkeypatch):
         await asyncio.to_thread(synapse.retire)
         await debts_follow_changes(Tables(synapse), Copier(config, database, None), room_ids)
         await deliveries_are_written_once(synapse.sql, Copier(config, database, None))
+        await a_stalled_step_waits_outside_its_snapshot(database, monkeypatch)
         monkeypatch.undo()
         groups = await steps.in_light_groups(database, [left, *room_ids])
         assert groups == [room_ids[:1], [left, *room_ids[1:]]]
@@ -181,5 +211,5 @@ async def test_an_old_snapshot_takes_on_no_more_work(monkeypatch):
         story[-1].append(share)
         clock.s += share * steps.STEP_S
 
-    await steps.in_steps([0.6, 0.6, 3, 0.1, 0.1], Snapshot, work)
+    await steps.in_steps(None, [0.6, 0.6, 3, 0.1, 0.1], Snapshot, work)
     assert story == [[0.6, 0.6], [3], [0.1, 0.1]]

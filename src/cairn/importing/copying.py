@@ -74,7 +74,7 @@ async def copy_everything(
         async for rows in database.pages(f"{subjects} ORDER BY 1", after=after):
             keys, copy = [key for (key,) in rows], partial(copier.copy_each, copy=copy_one)
             if opening:
-                await in_steps(await in_light_groups(database, keys), opening, copy)
+                await in_steps(copier, await in_light_groups(database, keys), opening, copy)
             else:
                 await copy(keys)
             progress.cursors[part.name] = keys[-1]

@@ -234,6 +234,7 @@ class ImportOperator:
             self._database.dropped_if_silent(),
             Writer(self.access, bytes_per_s, run) as writer,
         ):
+            writer.may_wait = self._database.may_wait
             copier = Copier(self._config, self._database, writer)
             await patiently(copier.open_shards)
             yield copier

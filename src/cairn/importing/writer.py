@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Iterator
+from itertools import takewhile
 from typing import ParamSpec, TypeVar, cast
 
 import msgspec
@@ -35,6 +36,10 @@ POSTS_POLL_S = 0.02
 RETRY_S = 0.2
 
 
+class Stalled(Exception):
+    """The budget has no room, and the caller may not wait for it now."""
+
+
 class Writer:
     def __init__(self, access: Access, bytes_per_s: float, run: int, writers: int = 1) -> None:
         """So many `writers` share the rate."""
@@ -44,6 +49,7 @@ class Writer:
         self.cluster = Cluster("", access.charter.shard_count, access.dialer)
         self._lane = Lane.WRITES
         self.bytes_per_s = bytes_per_s
+        self.may_wait: Callable[[], bool] = lambda: True
         self._free_at = 0.0
         self._turn = asyncio.Lock()
         self._tasks = Tasks()
@@ -92,6 +98,10 @@ class Writer:
             self._free_at = max(self._free_at, monotonic_s() - BURST_S) + size / rate
             await asyncio.sleep(max(0.0, self._free_at - monotonic_s()))
 
+    async def await_room(self) -> None:
+        """For the write that was stalled."""
+        await self._open_rate(self._lane)
+
     async def await_posts(self) -> None:
         """Until the shards have applied all that they have posted to each other."""
         before = None
@@ -105,6 +115,8 @@ class Writer:
             view = self.cluster.view
             if view.is_divided and view.pace and view.pace[lane]:
                 return view.pace[lane]
+            if not self.may_wait():
+                raise Stalled
             if monotonic_s() > self.cluster.heard_at + PATIENCE_S:
                 raise Unavailable("No shard worker answers")
             if monotonic_s() > began_s + FULL_PATIENCE_S:
@@ -141,12 +153,19 @@ def in_batches(items: Iterable[T]) -> Iterator[list[T]]:
 
 
 async def several_at_once(items: Iterable[T], work: Callable[[T], Awaitable[None]]) -> None:
-    """The first failure ends them all."""
-    waiting = iter(items)
+    """The first failure ends them all.
+
+    A stall cancels nothing, as a call that is on its way could land after its repetition.
+    """
+    waiting, is_stalled = iter(items), False
 
     async def take_turns() -> None:
-        for item in waiting:
-            await work(item)
+        nonlocal is_stalled
+        try:
+            for item in takewhile(lambda _: not is_stalled, waiting):
+                await work(item)
+        except Stalled:
+            is_stalled = True
 
     try:
         async with asyncio.TaskGroup() as group:
@@ -154,3 +173,5 @@ async def several_at_once(items: Iterable[T], work: Callable[[T], Awaitable[None
                 group.create_task(take_turns())
     except ExceptionGroup as failures:
         raise failures.exceptions[0] from None
+    if is_stalled:
+        raise Stalled

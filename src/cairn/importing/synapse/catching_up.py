@@ -50,8 +50,8 @@ _SCAN = f"""SELECT key, array_agg(ctid)::text, count(*) FROM (
 _QUEUED_PARTS = f"""SELECT name FROM unnest(%(names)s::text[]) name
 WHERE name = (SELECT part FROM {CHANGES_TABLE} WHERE part >= name ORDER BY part LIMIT 1)"""
 _AT_PLACES = f"ctid = ANY(%(places)s::tid[]) AND part || '' = %(part)s AND {_IS_DUE}"
-_TAKE = f"""WITH taken AS (DELETE FROM {CHANGES_TABLE} WHERE {_AT_PLACES} RETURNING key, item)
-SELECT key, item, count(*) FROM taken GROUP BY 1, 2"""
+_READ = f"SELECT key, item, count(*) FROM {CHANGES_TABLE} WHERE {_AT_PLACES} GROUP BY 1, 2"
+_FORGET = f"DELETE FROM {CHANGES_TABLE} WHERE {_AT_PLACES}"
 
 _POSITIONS = f"{CHANGES_TABLE} WHERE part = '{EVENTS}' AND {_IS_DUE}"
 _NEXT_WINDOW = f"""WITH next AS (
@@ -218,7 +218,8 @@ async def _copy_part(copier: Copier, part: Followed, opening: Opening) -> None:
 
     async def take(groups: list[list[str]]) -> None:
         places = "{" + ",".join(each[1:-1] for group in groups for each in group) + "}"
-        await _copy_rows(copier, part, await database.rows(_TAKE, part=part.name, places=places))
+        await _copy_rows(copier, part, await database.rows(_READ, part=part.name, places=places))
+        await database.rows(_FORGET, part=part.name, places=places)
 
     while True:
         scanned = 0
@@ -227,7 +228,7 @@ async def _copy_part(copier: Copier, part: Followed, opening: Opening) -> None:
             for key, places, count in rows:
                 by_key[key].append(places)
                 scanned += count
-            await in_steps(in_groups(list(by_key.values())), opening, take)
+            await in_steps(copier, in_groups(list(by_key.values())), opening, take)
         if scanned < CHANGES_PER_SCAN:
             return
         await tidy_queue(database)

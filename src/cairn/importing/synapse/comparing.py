@@ -56,7 +56,7 @@ class Comparison:
             reconcile = partial(self._reconcile, family, family.inventories)
             async for rows in database.pages(family.subjects, **self._values):
                 groups = await in_light_groups(database, [key for (key,) in rows])
-                await in_steps(groups, self._caught_up, reconcile)
+                await in_steps(self._copier, groups, self._caught_up, reconcile)
                 self.compared += len(rows)
         await self.compare_changes()
 
@@ -71,7 +71,7 @@ class Comparison:
             for group in in_groups(list({key for part in each.followed for key in changed[part]}))
         ]
         changed.clear()
-        await in_steps(work, self._caught_up, lambda reconcile: reconcile())
+        await in_steps(self._copier, work, self._caught_up, lambda reconcile: reconcile())
         return count
 
     def losses(self) -> list[Loss]:
@@ -99,6 +99,9 @@ class Comparison:
                 self._differences.pop((gone, each.kind), None)
         differing = {key for each in inventories for key in await self._compare(each, present)}
         if differing:
+            for key in differing:  # If this is cut short, they must not pass for copied twice.
+                for each in family.inventories:
+                    self._differences.pop((key, each.kind), None)
             await self._copier.copy_each(differing, family.copy_afresh)
             for each in family.inventories:
                 await self._compare(each, list(differing))

@@ -12,6 +12,8 @@ import psycopg
 
 from cairn.cluster.deployment.home import SetupError
 from cairn.importing.synapse.config import SynapseConfig
+from cairn.importing.writer import Stalled
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.tasks import Tasks
 
 APPLICATION = "cairn move"
@@ -20,6 +22,7 @@ POSITIONS_PER_SCAN = 1_000_000
 CONNECT_TIMEOUT_S = 10
 NOTIFICATION_PATIENCE_S = 5
 SILENCE_S = 30
+OLD_SNAPSHOT_S = 30
 _TIMEOUTS = {
     "connect_timeout": CONNECT_TIMEOUT_S,
     "keepalives_idle": SILENCE_S,
@@ -60,6 +63,11 @@ class Database:
         self._connection = connection
         self._cursors = itertools.count()
         self.is_in_snapshot = False
+        self._snapshot_began_s = 0.0
+
+    def may_wait(self) -> bool:
+        """Not in an old snapshot, which keeps PostgreSQL from vacuuming for Synapse."""
+        return not self.is_in_snapshot or monotonic_s() < self._snapshot_began_s + OLD_SNAPSHOT_S
 
     async def rows(self, query: str, /, **values: object) -> list[SqlRow]:
         cursor = await self._connection.execute(query, values or None)
@@ -107,20 +115,28 @@ class Database:
 
     @asynccontextmanager
     async def snapshot(self) -> AsyncIterator[None]:
-        """All reads see one moment. A crash may undo the writes, even after the end."""
+        """All reads see one moment. A crash may undo the writes, even after the end.
+
+        A stall commits what was done.
+        """
         if self.is_in_snapshot:
             yield
             return
+        is_stalled = False
         async with self._connection.transaction():
             await self.rows(
                 """SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ WRITE;
                 SET LOCAL synchronous_commit = off"""
             )
-            self.is_in_snapshot = True
+            self.is_in_snapshot, self._snapshot_began_s = True, monotonic_s()
             try:
                 yield
+            except Stalled:
+                is_stalled = True
             finally:
                 self.is_in_snapshot = False
+        if is_stalled:
+            raise Stalled
 
 
 @asynccontextmanager

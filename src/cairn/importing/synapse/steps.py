@@ -5,9 +5,10 @@ from collections.abc import Awaitable, Callable, Iterable
 from contextlib import AbstractAsyncContextManager
 from typing import TypeVar
 
+from cairn.importing.synapse.copier import Copier
 from cairn.importing.synapse.database import Database
 from cairn.importing.synapse.rosters import large_rooms
-from cairn.importing.writer import AT_ONCE
+from cairn.importing.writer import AT_ONCE, Stalled
 from cairn.runtime.clock import monotonic_s
 
 T = TypeVar("T")
@@ -19,16 +20,26 @@ Opening = Callable[[], AbstractAsyncContextManager[object]]
 
 
 async def in_steps(
-    groups: Iterable[T], opening: Opening, work: Callable[[T], Awaitable[None]]
+    copier: Copier, groups: Iterable[T], opening: Opening, work: Callable[[T], Awaitable[None]]
 ) -> None:
-    """Works on each group in turn, in as many snapshots from `opening` as that takes."""
+    """Works on each group in turn, in as many snapshots from `opening` as that takes.
+
+    A long wait for room in the budget is spent outside of them, and its group is begun again.
+    """
     waiting = deque(groups)
     while waiting:
-        async with opening():
-            until_s = monotonic_s() + STEP_S
-            await work(waiting.popleft())
-            while waiting and monotonic_s() < until_s:
-                await work(waiting.popleft())
+        try:
+            async with opening():
+                until_s = monotonic_s() + STEP_S
+                while waiting:
+                    await work(waiting[0])
+                    waiting.popleft()
+                    if monotonic_s() >= until_s:
+                        break
+        except Stalled:
+            if copier.database.is_in_snapshot:  # It is the caller's.
+                raise
+            await copier.writer.await_room()
 
 
 def in_groups(subjects: list[T]) -> list[list[T]]:
