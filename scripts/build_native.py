@@ -1,4 +1,4 @@
-"""Compiles each src/cairn/native/NAME.c into the module `cairn.native.NAME`.
+"""Compiles each src/cairn/native/NAME.c, with any NAME_PART.c, into the module `cairn.native.NAME`.
 
 See docs/developers/native-modules.md.
 """
@@ -66,7 +66,9 @@ def wanted_stamp() -> str:
 def build() -> None:
     BUILT.mkdir(exist_ok=True)
     STAMP.unlink(missing_ok=True)
-    modules = {f"{source.stem}.abi3.so": source for source in SOURCES.glob("*.c")}
+    modules: dict[str, list[Path]] = {}
+    for source in sorted(SOURCES.glob("*.c")):
+        modules.setdefault(f"{source.stem.partition('_')[0]}.abi3.so", []).append(source)
     for stale in BUILT.glob("*.so"):
         if stale.name not in modules:
             stale.unlink()
@@ -77,8 +79,8 @@ def build() -> None:
         # Debian's pyconfig.h includes a file from the directory above.
         command += ["-I", headers, "-idirafter", headers.parent]
         caches = dict.fromkeys(["ZIG_GLOBAL_CACHE_DIR", "ZIG_LOCAL_CACHE_DIR"], directory)
-        for name, source in modules.items():
-            compile_one = [*command, source, "-o", scratch / name]
+        for name, sources in modules.items():
+            compile_one = [*command, *sources, "-o", scratch / name]
             subprocess.run(compile_one, env=os.environ | caches, check=True)
             # Writing over a library would crash the processes that have it loaded.
             (scratch / name).replace(BUILT / name)
