@@ -48,7 +48,8 @@ def cutover_paused_before(cairn, step):
     (folder / "sitecustomize.py").write_text(PAUSING)
     variables = environment() | {"PYTHONPATH": str(folder), "STEP": step}
     command = cairn.begin("move", "cutover", env=variables)
-    assert (said := command.stdout.readline()) == "paused\n", said
+    lines = (line for line in command.stdout if not line.startswith(("Copying", "Cutting over")))
+    assert (said := next(lines, "")) == "paused\n", said
     os.waitid(os.P_PID, command.pid, os.WSTOPPED)
     return command
 
