@@ -75,6 +75,8 @@ class LoadReport(msgspec.Struct, array_like=True, frozen=True):
     cores: int = 0
     """Equal for workers that run on the same cores."""
     is_starved: bool = False
+    idle_cores: float = 0.0
+    """Of its machine, lately. Time that a virtual machine's host takes is not idle."""
 
 
 class WorkerInfo(msgspec.Struct, frozen=True):

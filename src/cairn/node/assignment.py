@@ -36,7 +36,8 @@ class Assignment(msgspec.Struct, frozen=True):
     settings: dict[str, Any]
     supervisor_socket: str
     shard_sockets: list[str]
-    """Those of all the node's shard workers."""
+    """Those of the node's shard workers that always run."""
+    spare_sockets: list[str]
     index: int
     plain_listeners: list[int] = []
     tls_listeners: list[int] = []

@@ -46,18 +46,18 @@ async def serve(assignment: Assignment) -> None:
     access, settings = assignment.access(), Settings(assignment.settings)
     await await_pairing(access, announce_serving)
     stopping = Stopping()
-    charter = access.charter
+    charter, sockets = access.charter, assignment.shard_sockets + assignment.spare_sockets
     identity = Identity(
         server_name=charter.server_name,
         shard_count=charter.shard_count,
         name=f"{assignment.node}/{assignment.name}",
         node=assignment.node,
         address=access.entry().worker_address(assignment.index),
-        local_address=assignment.shard_sockets[assignment.index],
+        local_address=sockets[assignment.index],
         log_reserve_bytes=least_log_reserve(charter),
     )
     path = NodeDirectory(access.home, assignment.node).engines / str(assignment.index)
-    allowance_bytes = allowances(charter).engines // len(assignment.shard_sockets)
+    allowance_bytes = allowances(charter).engines // len(sockets)
     engine = open_engine(charter.engine, path, allowance_bytes)
     worker = Worker(
         identity,

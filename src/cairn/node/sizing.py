@@ -16,6 +16,8 @@ MAX_DEFAULT_SHARD_WORKERS, MAX_DEFAULT_FRONTS = 8, 12
 USEFUL_SHARD_WORKERS = 24
 """In a cluster. With more, the busiest shard is the limit.
 Each worker costs its own commits and links, so beyond this a node gets one for every four cores."""
+STANDING_SHARD_WORKERS = 12
+"""About so many in a cluster always run. The rest are spares, which load starts."""
 MIN_ENGINE_ALLOWANCE_BYTES = 16 << 20
 WORKER_MEMORY_BYTES, NODE_MEMORY_BYTES = 750_000_000, 400_000_000
 """A worker with every memory class at its least, and the node's supervisor and log."""
@@ -24,7 +26,10 @@ WORKER_MEMORY_BYTES, NODE_MEMORY_BYTES = 750_000_000, 400_000_000
 @dataclass(frozen=True, slots=True)
 class WorkerCounts:
     shard_workers: int
+    """The most that run at once."""
     fronts: int
+    spare_shard_workers: int = 0
+    """Those of them that run only while they are needed."""
 
     def memory_bytes(self) -> int:
         return NODE_MEMORY_BYTES + (self.shard_workers + self.fronts) * WORKER_MEMORY_BYTES
@@ -64,4 +69,7 @@ def worker_counts(charter: Charter, node: NodeEntry, settings: ProcessSettings) 
     # A storage node keeps a third of its cores for shards, with their ledger and vault.
     spare = cores - max(shard_workers, math.ceil(cores / 3) if shard_workers else 0)
     fronts = settings.fronts or min(max(1, spare), MAX_DEFAULT_FRONTS)
-    return WorkerCounts(shard_workers, fronts)
+    standing = shard_workers
+    if shard_workers and not settings.shard_workers:
+        standing = max(1, round(STANDING_SHARD_WORKERS / len(charter.roster.storage())))
+    return WorkerCounts(shard_workers, fronts, max(0, shard_workers - standing))

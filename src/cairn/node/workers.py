@@ -14,6 +14,8 @@ import msgspec
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.certificates import self_signed
 from cairn.cluster.deployment.home import write_whole
+from cairn.cluster.ownership.spare_workers import SpareWorkers
+from cairn.cluster.ownership.viewing import current_view
 from cairn.cluster.settings import Settings
 from cairn.node.assignment import DRAIN_SIGNAL, STOP_SIGNAL, Assignment
 from cairn.node.children import Child, Program, python_module
@@ -23,11 +25,13 @@ from cairn.node.ports import Lane, share_of
 from cairn.node.settings import ProcessSettings, TlsSettings
 from cairn.node.sizing import WorkerCounts, memory_warning
 from cairn.protocol.identifiers import split_server_name
+from cairn.runtime.clock import monotonic_s
 from cairn.runtime.tasks import Tasks
 
 logger = logging.getLogger(__name__)
 
 EXIT_PATIENCE_S = 6.0
+SPARES_INTERVAL_S = 1.0
 _NATIVE_CRASHES = (signal.SIGSEGV, signal.SIGBUS, signal.SIGABRT)
 _ENVIRONMENT = {
     "GRPC_VERBOSITY": "NONE",
@@ -55,17 +59,25 @@ class Workers:
         self._tasks = Tasks()
         if warning := memory_warning(access.charter, counts):
             logger.warning("%s", warning)
-        _drop_unused_engines(directory, counts.shard_workers)
-        sockets = [directory.run.socket_path(f"shards{n}") for n in range(counts.shard_workers)]
+        standing = counts.shard_workers - counts.spare_shard_workers
+        _drop_unused_engines(directory, standing)
+        paths = [directory.run.socket_path(f"shards{n}") for n in range(counts.shard_workers)]
+        self._shard_sockets = sockets = [f"unix:{path}" for path in paths]
         self._common: dict[str, Any] = {
             "home": str(access.home.path),
             "node": access.node,
             "settings": settings.tables,
             "supervisor_socket": access.address_of(access.entry()),
-            "shard_sockets": [f"unix:{path}" for path in sockets],
+            "shard_sockets": sockets[:standing],
+            "spare_sockets": sockets[standing:],
         }
         self._tls_files = _tls_files(access, directory, settings.of(TlsSettings))
-        self.shard_workers = [self._child("shard", n) for n in range(counts.shard_workers)]
+        self.shard_workers = [self._child("shard", n) for n in range(standing)]
+        """Those that always run."""
+        self._spares: list[Child] = []
+        self._most_spares, self._spare_rule = counts.spare_shard_workers, SpareWorkers(access.node)
+        self._sizing = Tasks()
+        self._node, self._dialer = access.node, access.dialer
         self.fronts = [self._front(n, counts.fronts) for n in range(counts.fronts)]
 
     @property
@@ -78,6 +90,8 @@ class Workers:
             self._tasks.spawn(child.keep_running(partial(self._after_exit, index), next(forked)))
         for child in self.fronts:
             self._tasks.spawn(child.keep_running(first=next(forked)))
+        if self._most_spares:
+            self._sizing.repeat(self._review_spares, SPARES_INTERVAL_S)
 
     async def stop(self, *, is_gentle: bool, has_drained: bool) -> None:
         """Fronts go first, since their open requests may need this node's shards."""
@@ -95,7 +109,27 @@ class Workers:
     async def _stop_shard_workers(self, *, is_gentle: bool) -> None:
         request = DRAIN_SIGNAL if is_gentle else STOP_SIGNAL
         patience_s = EXIT_PATIENCE_S + (self._settings.drain_timeout if is_gentle else 0)
-        await asyncio.gather(*[child.stop(patience_s, request) for child in self.shard_workers])
+        self._sizing.cancel()
+        children = (*self.shard_workers, *self._spares)
+        await asyncio.gather(*[child.stop(patience_s, request) for child in children])
+
+    async def _review_spares(self) -> None:
+        view = await self._dialer.call(self._shard_sockets[0], current_view, "", [], False)
+        change = self._spare_rule.change(view, monotonic_s())
+        index = len(self.shard_workers) + len(self._spares)
+        # One that has yet to join has changed nothing in the view.
+        have_joined = all(f"{self._node}/{c.program.name}" in view.workers for c in self._spares)
+        if change > 0 and have_joined and len(self._spares) < self._most_spares:
+            logger.info("The shard workers are busy. Starting shard%d.", index)
+            self._spares.append(child := self._child("shard", index))
+            self._tasks.spawn(child.keep_running(partial(self._after_exit, index)))
+        elif change < 0 and self._spares:
+            logger.info("The shard workers have time to spare. Stopping shard%d.", index - 1)
+            patience_s = EXIT_PATIENCE_S + self._settings.drain_timeout
+            await self._spares[-1].stop(patience_s, DRAIN_SIGNAL)
+            self._spares.pop()
+            self._spare_rule = SpareWorkers(self._node)
+            await asyncio.to_thread(_drop_unused_engines, self._directory, index - 1)
 
     def _after_exit(self, index: int, code: int) -> None:
         if -code in _NATIVE_CRASHES:

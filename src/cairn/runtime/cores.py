@@ -37,6 +37,11 @@ def machine_busy_s() -> float:
     It errs towards busy. A quota is set against all the work on the cores that it is taken from,
     and a system that does not tell of idle time has none.
     """
+    return (len(os.sched_getaffinity(0)) * monotonic_s() - machine_idle_s()) / usable_cores()
+
+
+def machine_idle_s() -> float:
+    """The sum over the cores that this process may run on."""
     names, idle_ticks = {b"cpu%d" % core for core in os.sched_getaffinity(0)}, 0
     with suppress(OSError, ValueError), open("/proc/stat", "rb") as lines:
         for line in lines:
@@ -45,4 +50,4 @@ def machine_busy_s() -> float:
             name, _, _, _, idle, waiting_for_disk, _ = line.split(maxsplit=6)
             if name in names:
                 idle_ticks += int(idle) + int(waiting_for_disk)
-    return (len(names) * monotonic_s() - idle_ticks / _TICKS_PER_S) / usable_cores()
+    return idle_ticks / _TICKS_PER_S

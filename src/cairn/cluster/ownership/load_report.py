@@ -18,11 +18,12 @@ from cairn.cluster.ownership.starvation import Starvation, usual_slowness
 from cairn.cluster.shard.shard import Shard
 from cairn.runtime.background import background_queue
 from cairn.runtime.clock import cpu_s, monotonic_s, wanted_cpu_s
-from cairn.runtime.cores import cores_mark
+from cairn.runtime.cores import cores_mark, machine_idle_s
 
 WINDOW_S = 1.0
 WORK_MEMORY_S, PACE_MEMORY_S = 15.0, 45.0
 """Long enough that a burst, or a neighbour on the machine's host, moves no shard."""
+IDLE_MEMORY_S = 5.0
 FULL_SHARE, FULL_MEMORY_S = 0.8, 2.0
 """Calls queue at a worker whose live work takes more of its time than this, counting stolen time
 and waits for a core."""
@@ -44,6 +45,7 @@ class LoadMeter:
         self._cores = cores_mark()
         self._pace_samples = 0
         self._machine = _machine_times()
+        self._idle_s = machine_idle_s()
 
     def review(
         self, shards: Collection[Shard], known_work: Mapping[int, float], view: View
@@ -81,7 +83,14 @@ class LoadMeter:
         }
         report = LoadReport(pace_s, work, slowness, self._cores)
         is_starved = self._starvation.judge(view, report, is_full, self._host_slowness)
-        self.report = replace(report, is_starved=is_starved)
+        idle_cores = self._idle_cores(span_s)
+        self.report = replace(report, is_starved=is_starved, idle_cores=idle_cores)
+
+    def _idle_cores(self, span_s: float) -> float:
+        before_s, self._idle_s = self._idle_s, machine_idle_s()
+        newness = max(1 / self._pace_samples, 1 - exp(-span_s / IDLE_MEMORY_S))
+        last = self.report.idle_cores
+        return last + newness * ((self._idle_s - before_s) / span_s - last)
 
     def _stretch(self) -> float:
         """How much longer work takes because a virtual machine's host runs others meanwhile."""
