@@ -2,7 +2,7 @@
 
 Until it has that, a removed machine looks like a member, and could give it a false roster or log.
 Every node that took part in the removal refuses this node's keys. So those are still good if most
-storage nodes take them, and with fewer the log could not run anyway.
+storage nodes take them. With fewer the log cannot run, unless some have never had a seat in it.
 """
 
 import asyncio
