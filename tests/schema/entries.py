@@ -67,7 +67,7 @@ VERSIONS = {
     "embedded log": "storage.logs.embedded:FORMAT_VERSION",
     "event pack": "rooms.packs.form:FORMAT_VERSION",
     "fragment": "storage.vault.fragment_format:FORMAT_VERSION",
-    "ledger": "storage.ledger:FORMAT_VERSION",
+    "ledger": "storage.ledger_files:FORMAT_VERSION",
     "record": "cluster.commit.records:FORMAT_VERSION",
     "room head": "rooms.store.head:FORMAT",
     "sealed block": "cluster.sealed.blocks:FORMAT_VERSION",

@@ -21,7 +21,7 @@ def main(seed, *changes):
     from cairn.runtime import load
     from cairn.runtime.child_pool import ChildPool
     from cairn.runtime.randomness import chance
-    from cairn.storage import ledger
+    from cairn.storage import ledger_files
     from tests.simulation import mutations
     from tests.simulation.trial import Trial
 
@@ -34,8 +34,8 @@ def main(seed, *changes):
     load_report.wanted_cpu_s, load_report.cores_mark = load_report.cpu_s, int
     for mutation in changes:
         getattr(mutations, mutation)()
-    ledger_writer.COPYING_S, ledger_links.AVOID_S, ledger.FILE_BYTES = 3, 2, 2000
-    ledger.sync_directory, os.O_DSYNC = lambda _: None, 0
+    ledger_writer.COPYING_S, ledger_links.AVOID_S, ledger_files.FILE_BYTES = 3, 2, 2000
+    ledger_files.sync_directory, os.O_DSYNC = lambda _: None, 0
     with tempfile.TemporaryDirectory() as directory:
         trial = Trial(Path(directory))
         trial.world.run(trial.run())

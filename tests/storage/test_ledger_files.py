@@ -10,9 +10,9 @@ import threading
 import pytest
 
 from cairn.runtime.errors import Unavailable
-from cairn.storage import ledger as module
+from cairn.storage import ledger_files as module
 from cairn.storage.errors import UnknownFormat
-from cairn.storage.ledger import Entry, Ledger
+from cairn.storage.ledger import SYNC_SPACING_S, Entry, Ledger
 
 ROOMY = 1 << 30
 
@@ -159,7 +159,7 @@ async def test_appends_that_come_during_a_hold_share_its_sync(tmp_path, monkeypa
     later, frames, real = [], [], os.write
 
     async def rest(seconds):
-        assert seconds <= module.SYNC_SPACING_S
+        assert seconds <= SYNC_SPACING_S
         later.extend(ledger.append(ledger.boot, [entry(1, shard)], 60) for shard in (1, 2))
 
     ledger = Ledger(tmp_path, ROOMY, rest)
@@ -206,3 +206,56 @@ async def test_a_file_that_cannot_be_read_costs_only_its_own_records(tmp_path):
     (tmp_path / "0.ledger").unlink()
     (tmp_path / "0.ledger").mkdir()
     assert on_disk(tmp_path) == [entry(2)]
+
+
+async def test_a_fence_gives_the_records_whose_sync_has_not_ended(tmp_path, monkeypatch):
+    ledger, real = Ledger(tmp_path, ROOMY), os.write
+    has_begun, may_write = threading.Event(), threading.Event()
+
+    def held(descriptor, data):
+        has_begun.set()
+        may_write.wait(10)
+        return real(descriptor, data)
+
+    await write(ledger, entry(1))
+    monkeypatch.setattr(module.os, "write", held)
+    calls = [ledger.append(ledger.boot, [entry(2)])]
+    await asyncio.to_thread(has_begun.wait, 10)
+    calls.append(ledger.append(ledger.boot, [entry(3), entry(3, shard=1)]))
+    testimony = ledger.fence(0, 1, 0)
+    may_write.set()
+    assert [receipt.fenced for receipt in await asyncio.gather(*calls)] == [[], []]
+    assert testimony.entries == [entry(1), entry(2), entry(3)]
+
+
+async def test_damage_under_a_running_ledger_ends_its_boot_and_gives_no_wrong_record(tmp_path):
+    entries, lost = [entry(1), entry(2), entry(3)], 0
+    for at in range(-1, 110):
+        ledger = Ledger(tmp_path / str(at), ROOMY)
+        await write(ledger, *entries)
+        boot, (path,) = ledger.boot, (tmp_path / str(at)).iterdir()
+        data = bytearray(path.read_bytes())
+        data[at % len(data)] ^= 0xFF
+        path.unlink() if at < 0 else path.write_bytes(data)
+        testimony = ledger.fence(0, 1, 0)
+        assert set(testimony.entries) <= set(entries)
+        assert (testimony.entries == entries) == (testimony.boot == boot)
+        assert ledger.fence(0, 1, 0) == testimony
+        lost += testimony.entries != entries
+        ledger.files.close()
+    assert lost > 60
+
+
+async def test_a_record_that_cannot_be_written_again_stays_where_it_is(tmp_path, monkeypatch):
+    def full(descriptor, data):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(module, "FILE_BYTES", 2000)
+    ledger = Ledger(tmp_path, ROOMY)
+    await write(ledger, entry(1, shard=1))
+    for sequence in range(1, 10):
+        await write(ledger, entry(sequence, size=1000))
+    with monkeypatch.context() as disk, pytest.raises(Unavailable):
+        disk.setattr(module.os, "write", full)
+        await ledger.release({0: 9})
+    assert on_disk(tmp_path, shard=1) == ledger.fence(1, 1, 0).entries == [entry(1, shard=1)]

@@ -28,7 +28,7 @@ from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
 from cairn.runtime.tasks import Tasks
-from cairn.storage.ledger import check_format
+from cairn.storage.ledger_files import check_format
 
 logger = logging.getLogger(__name__)
 

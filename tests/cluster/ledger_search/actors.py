@@ -5,7 +5,6 @@ clock and no sockets. Each state is numbered, and each step is worked out only o
 """
 
 import asyncio
-import os
 import shutil
 import tempfile
 from collections import defaultdict
@@ -31,11 +30,12 @@ from cairn.cluster.directory import Head, Tenure, View
 from cairn.net.rpc.connection import pack
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
-from cairn.storage.ledger import Ledger
+from cairn.storage.ledger import Entry, Ledger
 from cairn.storage.log import read_keys
 
 SHARD = 0
 LOG = "log"
+MOST_EPOCHS = 5
 PARENTS = {}
 """For the digest of every record that any worker has made, that of the record before it."""
 
@@ -153,7 +153,7 @@ def replay_ledger(inputs):
             elif given[0] == "release":
                 run_at_once(ledger.release({SHARD: given[1]}))
             else:
-                _close(ledger)
+                ledger.files.close()
                 if given[1] is not None:
                     shutil.rmtree(path)
                     path.mkdir()
@@ -162,18 +162,19 @@ def replay_ledger(inputs):
                 ledger = Ledger(path, 1 << 20)
                 boots.append(ledger.boot)
             past.setdefault(_held(ledger), {f.name: f.read_bytes() for f in path.iterdir()})
-        _close(ledger)
-        fences = tuple(ledger._least_epochs.items())
-        return LedgerState(len(boots), fences, _held(ledger), tuple(past)), reply
+        ledger.files.close()
+        return LedgerState(len(boots), _fenced_epochs(ledger), _held(ledger), tuple(past)), reply
 
 
-def _close(ledger):
-    if ledger._open:
-        os.close(ledger._open[1])
+def _fenced_epochs(ledger):
+    """Asking spoils the ledger."""
+    boot = ledger.intake.boot()
+    probes = {epoch: bytes(pack([Entry(SHARD, epoch, 1, 0, b"")])) for epoch in range(MOST_EPOCHS)}
+    return tuple(epoch for epoch, probe in probes.items() if ledger.intake.append(boot, probe))
 
 
 def _held(ledger):
-    return tuple(sorted({key for file in ledger._files for key in file.live}))
+    return tuple(sorted({key for file in ledger.files._files for key in file.live.get(SHARD, ())}))
 
 
 def _answer(ledger, boots, call):

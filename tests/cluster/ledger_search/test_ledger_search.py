@@ -6,6 +6,7 @@ import pytest
 from cairn.cluster import directory
 from cairn.cluster.commit import ensembles, ledger_links, ledger_writer
 from cairn.move import state
+from cairn.storage import ledger
 from cairn.storage.ledger import Ledger
 from tests.cluster.ledger_search.actors import Violation, stop_time
 from tests.cluster.ledger_search.search import Scenario, Search
@@ -95,12 +96,8 @@ def test_no_acknowledged_record_is_lost_and_the_shard_can_open(name, monkeypatch
 
 
 def no_fence(monkeypatch):
-    fence = Ledger.fence
-
     def only_read(self, *args):
-        testimony = fence(self, *args)
-        self._least_epochs.clear()
-        return testimony
+        return ledger.Testimony(self.boot, self.files.read(*args))
 
     monkeypatch.setattr(Ledger, "fence", only_read)
 

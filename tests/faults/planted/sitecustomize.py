@@ -52,12 +52,11 @@ def no_fencing():
     """A deposed owner answers, and commits, for as long as it has not heard of its successor."""
     from cairn.cluster import directory, worker
     from cairn.cluster.commit import owned_shard
-    from cairn.storage.ledger import Ledger
+    from cairn.storage.ledger import Ledger, Testimony
 
-    def read_without_fencing(self, *args):
-        testimony = fence(self, *args)
-        self._least_epochs.clear()
-        return testimony
+    def read_without_fencing(self, shard, epoch, after):
+        self.sync()
+        return Testimony(self.boot, self.files.read(shard, epoch, after))
 
     def guard_only_the_head(self):
         """Without that guard a late commit can fork the log, and the shard never opens again."""
@@ -65,7 +64,7 @@ def no_fencing():
         return owned_shard.Change([head], change(self).put)
 
     change, owned_shard.Attempt.change = owned_shard.Attempt.change, guard_only_the_head
-    fence, Ledger.fence = Ledger.fence, read_without_fencing
+    Ledger.fence = read_without_fencing
     worker.Worker.has_lease = lambda self: True
     worker.CUT_OFF_S = float("inf")
     # Else it often hears in time, and does no harm for the checker to find.

@@ -1,0 +1,25 @@
+from typing import final
+
+@final
+class Intake:
+    """Checks entries against a ledger's boot and fences, and holds them until they are synced.
+
+    Any thread may call it. Entries come and go as MessagePack lists of `storage.ledger.Entry`.
+    """
+
+    def __init__(self, boot: int, /) -> None: ...
+    def boot(self) -> int: ...
+    def set_boot(self, boot: int, /) -> None: ...
+    def append(self, boot: int, entries: bytes, /) -> bytes | None:
+        """The shards whose entries were left out as fenced, or None if the boot is another.
+
+        A malformed list raises `ValueError`, and none of it is taken.
+        """
+    def fence(self, shard: int, epoch: int, /) -> bytes:
+        """Take no more from this epoch or earlier ones. Gives every shard's unsynced entries."""
+    def begin(self) -> bytes | None:
+        """The unsynced entries, if any. The one writer then calls `finish` or `abandon`."""
+    def finish(self) -> None:
+        """What `begin` gave is on disk, and a fence can find it there."""
+    def abandon(self, boot: int, /) -> None:
+        """Drop all that is unsynced, and change the boot in the same step."""
