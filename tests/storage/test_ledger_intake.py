@@ -29,7 +29,9 @@ def mangled(rng, data):
     for _ in range(rng.randint(1, 3)):
         at = rng.randrange(min(len(data), rng.choice([8, 40, 10**6])) + 1)
         telling = rng.choice([0x90, 0x95, 0xC4, 0xC6, 0xCF, 0xD3, 0xDD, 0xFF, rng.randrange(256)])
-        data[at : at + rng.choice([0, 1, 1, 4, 10**6])] = bytes([telling] * rng.choice([0, 1, 1, 5]))
+        data[at : at + rng.choice([0, 1, 1, 4, 10**6])] = bytes(
+            [telling] * rng.choice([0, 1, 1, 5])
+        )
     return bytes(data)
 
 
