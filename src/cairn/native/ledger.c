@@ -61,12 +61,12 @@ static PyObject *append(PyObject *self, PyObject *args) {
 }
 
 static PyObject *fence(PyObject *self, PyObject *args) {
-    unsigned char shard;
-    long long epoch;
-    if (!PyArg_ParseTuple(args, "bL", &shard, &epoch)) return NULL;
+    unsigned long long shard, epoch;
+    if (!PyArg_ParseTuple(args, "KK", &shard, &epoch)) return NULL;
     Intake *intake = locked(self);
-    if (epoch >= 0 && intake->least_epochs[shard] <= (uint64_t)epoch)
-        intake->least_epochs[shard] = (uint64_t)epoch + 1;
+    /* No entry of a higher shard gets in. */
+    if (shard < SHARDS && intake->least_epochs[shard] <= epoch && epoch < UINT64_MAX)
+        intake->least_epochs[shard] = epoch + 1;
     return unlock(intake, unsynced(intake));
 }
 
