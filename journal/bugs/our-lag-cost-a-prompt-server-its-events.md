@@ -1,0 +1,43 @@
+# Our own lag cost a prompt server its events
+
+**Problem.** On overloaded cores, the promise checker found 1,206 acknowledged events that were never sent to a healthy server. The disk was at most 44% full, and cuts were ordered again and again.
+Another starved run lost 417. Its logs were not kept, so it is not traced.
+
+**What the record shows.** Three scripted servers share one process. The table has the median delay of their events, in seconds.
+
+| From second | 40 | 80 | 100 | 120 | 200 | 300 |
+|---|---|---|---|---|---|---|
+| The first | 1.4 | 1.5 | 1.3 | 1.7 | 1.7 | 1.1 |
+| The second | 1.6 | 15.5 | 14.3 | 19.8 | 63.8 | 32.8 |
+| The third | 1.6 | 14.3 | 8.7 | 1.5 | 2.1 | 1.8 |
+
+The last two got nothing for the same 7 and 12 s while the first was served, so that lag was ours. At 120 s the second was written off for a full log. Its replay stayed behind the rooms for five minutes, and cuts dropped the copies that it was owed.
+
+**Causes.** Each was reproduced by itself, in `tests/federation/test_our_slowness_costs_no_event.py`. The logs do not say which of the first two wrote the server off.
+
+1. A server was to blame unless the sender knew of a fault of its own: a pause, a new subscription or a busy loop. A sender that waited for slow shards knew of none.
+2. An answer that a late loop had yet to see counted as the server's delay.
+3. Once it was written off, nothing asked whose fault a slow replay was. With the replay held up, 15 of 120 events arrived.
+
+**The rule.** While a server is behind, each moment is put down to the end that the other waits for. Deliveries, questions and its absence are the server's. The rest is ours, and so are four turns of our loop for each answer.
+It is to blame only once we have waited 5 s longer than it has, or once its answers are 5 s overdue, as before. The balance stops at 10 s either way, so neither end can save up.
+
+Until then it is not written off. If it is being replayed, its sender names it in each report to the shards. A cut then stops short of its replay, and its copies do not give way. The governor spares those events as it does the ones behind an open gap.
+The names are stored from level 8, so that a failover opens no window. 0.7.0 skips the field and cuts as it used to.
+
+**What lost.** These were reasoned about, and not built.
+
+| Option | Why not |
+|---|---|
+| Count only the time in which our loop is idle | A full front would never blame a dead server |
+| A clock that advances by a fixed step in each turn | It discounts a slow server as much as a prompt one |
+| Discount by the worst recent turn | One collection of garbage would excuse every distant server for seconds. The mean over time still gives a long stall its weight |
+| Never drop what a replayed server is owed | A server that trickles could stop every cut |
+| Names that expire | A starved sender is the one that fails to renew them |
+| Stop a cut only if its copies would not fit | Another room's cut can take their space a moment later |
+
+**Costs.** A slow server that answers within a second holds a full log for about 5 s longer. One that takes no longer than we do can halve the speed of its replay, and so hold back that room's cuts while the room outruns it.
+Past three eighths of the unused shares, other rooms' history pays for that. A cut by hand can drop less than was asked for. A sender with work in hand wakes ten times a second, to measure its lateness.
+
+**Left.** A server that was really away is known to be back only when it takes a transaction, and is named once the balance has turned, up to about 7 s later. A cut that was chosen before then treats it as absent.
+For a server that is asked which events it shows, a check counts as the server's time once it has lasted 16 turns of our loop, our own pauses between questions included. The server that lost events was of that kind, and no test starves such a server's checks.
