@@ -10,6 +10,7 @@ import pytest
 import uvloop
 
 from cairn.cluster import admission_queue as queue
+from cairn.cluster.ownership import heartbeat
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.net.http import tls
@@ -88,6 +89,20 @@ async def test_a_long_line_refuses_newcomers_with_a_retry_and_then_recovers(tmp_
         assert (refusals[0].status, refusals[0].extra["retry_after_ms"] > 0) == (429, True)
         await flood
         await local.call(flood_in, 0, BATCH)
+
+
+@pytest.mark.parametrize(("usual_patience_s", "is_refused"), [(10, True), (40, False)])
+async def test_full_machines_refuse_members_sooner_but_not_servers(
+    tmp_path, patience_s, monkeypatch, usual_patience_s, is_refused
+):
+    patience_s(usual_patience_s)
+    monkeypatch.setattr(queue, "HURRIED_PATIENCE_S", 0)
+    monkeypatch.setattr(heartbeat, "are_all_full", lambda view: True)
+    async with LocalCluster(tmp_path) as local:
+        calls = [local.call(flood_in, 0, BATCH) for _ in range(20)]
+        outcomes = await asyncio.gather(*calls, return_exceptions=True)
+    assert {each.status for each in outcomes if each} == ({429} if is_refused else set())
+    assert len(RAN) == outcomes.count(None) > 0
 
 
 def test_a_front_takes_many_waiting_connections_in_a_turn():

@@ -37,6 +37,7 @@ class Machine:
             "monotonic_s": lambda: self.now,
             "_loop_clocks": lambda: (self.used, self.wanted, self.background),
             "_machine_times": lambda: (4 * self.now - self.stolen, self.stolen),
+            "machine_idle_s": lambda: 1 + 2 * self.now - self.used - self.stolen,
             "cores_mark": lambda: 7,
             "_measure_pace_s": lambda: 1e-4,
         }
@@ -65,6 +66,17 @@ class Machine:
 def machine(monkeypatch):
     (machine := Machine(monkeypatch)).run(200, live=0.5)
     return machine
+
+
+def test_room_is_what_other_work_the_host_and_waits_for_a_core_leave(machine):
+    def figures():
+        return machine.meter.report.idle_cores, machine.meter.report.room_cores
+
+    assert figures() == pytest.approx((1.5, 2.0), abs=0.02)
+    machine.run(100, live=0.1)
+    assert figures() == pytest.approx((1.9, 2.0), abs=0.02)
+    machine.run(100, live=0.1, stolen_cores=1.0, waiting=0.2)
+    assert figures() == pytest.approx((0.9, 0.8), abs=0.02)
 
 
 def test_background_work_is_not_a_shards_load(machine):

@@ -38,6 +38,7 @@ REVIEW_INTERVAL_S = 0.02
 """How often the blocked calls are counted, while others wait."""
 SWEEP_INTERVAL_S = 1.0
 OVERLOADED_AFTER_S = 10.0
+HURRIED_PATIENCE_S = 2.0
 RETRY_AFTER_MS = 2000
 
 Start = Callable[[Connection, int, Raw, Callable[[], None]], tuple[Shard, Call] | None]
@@ -139,6 +140,9 @@ def _busy() -> MatrixError:
 
 class CallQueue:
     def __init__(self, kind: Kind) -> None:
+        self.is_hurried = False
+        """No machine has time to work off a backlog, so members are soon told to come back later.
+        Servers are not, as they would stay away for minutes."""
         self._kind = kind
         self._inside: dict[_Visitor, tuple[Shard, Call] | None] = {}
         self._blocked: set[_Visitor] = set()
@@ -225,6 +229,8 @@ class CallQueue:
         # A refusal of a follow-up would waste the work so far, or cut a streamed reply short.
         is_begun = ticket.stage is Stage.FOLLOW_UP
         patience_s = inf if is_begun else policy.patience_s
+        if self.is_hurried and patience_s <= OVERLOADED_AFTER_S:
+            patience_s = min(patience_s, HURRIED_PATIENCE_S)
         line = self._lines.get(key) or _Line(key)
         party = line.parties.get(ticket.party) or _Party(ticket.party)
         if line.turns and self._is_too_long(line, party, now - patience_s):

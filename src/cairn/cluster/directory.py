@@ -12,6 +12,8 @@ from cairn.storage.log import Change, Log, Span, read_key
 
 MAX_SHARDS = 250
 RETRY_S = 0.05
+CROWDING_FROM_LEVEL = 8
+"""All fronts must agree on who sends, and earlier releases know of no crowded node."""
 
 LEVEL_KEY = b"c/format"
 """Workers reach the log directly, so only this stops one that is too old from taking shards."""
@@ -77,6 +79,12 @@ class LoadReport(msgspec.Struct, array_like=True, frozen=True):
     is_starved: bool = False
     idle_cores: float = 0.0
     """Of its machine, lately. Time that a virtual machine's host takes is not idle."""
+    core_count: int = 0
+    """Zero if its idle time is not known."""
+    room_cores: float = 0.0
+    """What its machine's other work leaves: idle time and its own, less its waits for a core."""
+    is_crowded: bool = False
+    """See `cluster.ownership.machines`."""
 
 
 class WorkerInfo(msgspec.Struct, frozen=True):
@@ -237,11 +245,16 @@ class View(msgspec.Struct, frozen=True):
         nodes = {worker.node for worker in self.workers.values() if worker.load.is_starved}
         return sorted(nodes)[: self.most_starved()] if nodes else []
 
+    def crowded_nodes(self) -> set[str]:
+        """Those that do no sending and take no clients from others, as their machines are full."""
+        workers = self.workers.values() if self.level >= CROWDING_FROM_LEVEL else ()
+        return {worker.node for worker in workers if worker.load.is_crowded}
+
     def outward_fronts(self) -> list[str]:
-        """Those that may reach other servers and are not drained or starved, if there are any."""
+        """Those that may reach other servers and whose nodes are not spared, if there are any."""
         shut_in = {front for worker in self.workers.values() for front in worker.shut_in}
         able = [front for front in self.fronts() if front not in shut_in] or self.fronts()
-        spared = {*self.drained, *self.starved_nodes()}
+        spared = {*self.drained, *self.starved_nodes(), *self.crowded_nodes()}
         return [front for front in able if front.partition("/")[0] not in spared] or able
 
     def is_settled(self) -> bool:

@@ -309,6 +309,8 @@ class Worker:
             if controller.index not in self._heartbeat.handing_over:
                 controller.review(self._tasks)
         self._handovers.review()
+        for kind in (INGEST, FIRST_WRITES):
+            self._queues[kind].is_hurried = self._heartbeat.are_machines_full
 
     def _describe(self, incarnation: str, beat: int) -> WorkerInfo:
         view, node = self.cluster.view, self.identity.node

@@ -45,7 +45,7 @@ class BackgroundQueue:
 
     def defer_for(self, seconds: float) -> None:
         """Take only the shortest slices of a full loop for so long, however much is owed."""
-        self._deferring_until = monotonic_s() + seconds
+        self._deferring_until = max(self._deferring_until, monotonic_s() + seconds)
 
     def join(self, turn: Turn) -> None:
         self._waiting.append(turn)

@@ -2,13 +2,15 @@
 
 The busiest worker limits the cluster, so each step lowers the higher of two workers' costs. A shard
 that is heavier than an equal share thus ends up alone, and then goes to a faster machine if there
-is a much faster one. A step must gain more than the measurements' noise, so that moves settle.
+is a much faster one. A worker on a full machine starts with a handicap (`machines`).
+A step must gain more than the measurements' noise, so that moves settle.
 """
 
 from collections.abc import Iterator, Mapping
 from statistics import fmean, median
 
 from cairn.cluster.directory import WorkerInfo
+from cairn.cluster.ownership.machines import handicaps
 
 LEAST_CORES = 0.03
 """What any shard counts for, so that a quiet cluster has equal numbers of them."""
@@ -41,13 +43,15 @@ class Layout:
             name: (each.load.pace_s or usual_s) * (LEADER_HANDICAP if each.is_beside_leader else 1)
             for name, each in workers.items()
         }
+        # Bounded by the load, so that other programs move no shard of a quiet cluster.
+        self._handicap = handicaps(workers, sum(work.values()) * usual_s / len(workers))
         self.held: dict[str, list[int]] = {name: [] for name in workers}
 
     def cost_of(self, index: int, name: str) -> float:
         return max(LEAST_CORES, self._work.get(index, 0.0) * self._pace_s[name])
 
     def cost(self, name: str) -> float:
-        return sum(self.cost_of(index, name) for index in self.held[name])
+        return self._handicap[name] + sum(self.cost_of(index, name) for index in self.held[name])
 
     def best_place(self, index: int) -> str:
         """For a shard that has lost its owner. Among equals, one with a warm copy."""
@@ -74,7 +78,7 @@ class Layout:
         low, high = (share * fmean(costs.values()) for share in EVEN_BAND)
         for name in sorted(costs, key=costs.__getitem__, reverse=True):
             each = (self.cost_of(index, name) for index in self.held[name])
-            measured = sum(cost for cost in each if cost > LEAST_CORES)
+            measured = self._handicap[name] + sum(cost for cost in each if cost > LEAST_CORES)
             is_even = costs[name] < high and min(costs.values()) > low
             if measured and (is_even or costs[name] < busy_cores):
                 continue
@@ -101,7 +105,12 @@ class Layout:
 
     def _rehouse(self, source: str, costs: dict[str, float], bar: float) -> list[Move]:
         """Clear a faster worker for this one's heaviest shard."""
-        faster = [name for name in costs if self._pace_s[name] < self._pace_s[source]]
+        faster = [
+            name
+            for name in costs
+            if self._pace_s[name] < self._pace_s[source]
+            or self._handicap[name] < self._handicap[source]
+        ]
         if not faster or not self.held[source]:
             return []
         bar = min(bar, (1 - LEAST_GAIN_TO_REHOUSE) * costs[source])
@@ -128,7 +137,8 @@ class Layout:
             after[name] += self.cost_of(index, name)
             moves.append((index, name))
         changed = {source, *(name for _, name in moves[1:])}
-        return max(self.cost_of(heaviest, heir), *(after[name] for name in changed)), moves
+        alone = self._handicap[heir] + self.cost_of(heaviest, heir)
+        return max(alone, *(after[name] for name in changed)), moves
 
     def _cheapest(self, index: int, costs: Mapping[str, float]) -> str:
         return min(costs, key=lambda name: self._rank(index, name, costs[name]))

@@ -17,6 +17,7 @@ from cairn.cluster.directory import Head, Seat, Tenure
 from cairn.cluster.outbox import OutboxSender
 from cairn.cluster.ownership.early_calls import EarlyCalls
 from cairn.cluster.ownership.heartbeat import Heartbeat
+from cairn.cluster.ownership.machines import is_under_load
 from cairn.cluster.shard.eras import Eras
 from cairn.cluster.shard.operations import JOBS
 from cairn.cluster.shard.overlay import Overlay
@@ -167,9 +168,17 @@ class ShardController:
         return self._seat().owner == self._name and self._cluster.view.seal is None
 
     def _must_wait_to_copy(self, seat: Seat) -> bool:
-        """After a loss, the vault and the workers' time go first to shards that have no owner."""
-        is_failing_over = self._heartbeat.has_lately_lost_workers() and not seat.is_moving
-        return is_failing_over and not self._cluster.view.is_served()
+        """The vault and the workers' time go first to shards with no owner, and to live work.
+
+        A standby only shortens the next failover. Ledgers and the vault keep the data without it.
+        """
+        view, has_lost = self._cluster.view, self._heartbeat.has_lately_lost_workers()
+        if seat.is_moving:
+            return False
+        if has_lost and not view.is_served():
+            return True
+        is_pressed = self._heartbeat.are_machines_full or (has_lost and is_under_load(view))
+        return is_pressed and self.replica.is_spare and self.replica.sequence is None
 
     async def _follow(self) -> None:
         self._behind_since = min(self._behind_since, monotonic_s())

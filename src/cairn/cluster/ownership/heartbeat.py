@@ -22,6 +22,7 @@ from cairn.cluster.commit.proxy import ProxyRoute
 from cairn.cluster.directory import Seat, View, WorkerInfo
 from cairn.cluster.levels import encode_level, parse_level
 from cairn.cluster.ownership.failure_detector import FailureDetector
+from cairn.cluster.ownership.machines import are_all_full
 from cairn.cluster.ownership.placement import handovers_in, replan, seniority
 from cairn.cluster.roster import ROSTER_KEY
 from cairn.runtime.background import background_queue
@@ -55,6 +56,8 @@ class Heartbeat:
         self.incarnation = secrets.token_hex(8)
         self.is_member = False
         self.is_unplanned = True
+        self.are_machines_full = False
+        """Only live work is then to run."""
         self.lease_end = 0.0
         self.detector = FailureDetector(cluster, LATE_S, BLIND_S + BEAT_INTERVAL_S)
         self._name = name
@@ -159,7 +162,9 @@ class Heartbeat:
         if self._names - view.workers.keys():
             self._lost_at = elapsed_s()
             background_queue(asyncio.get_running_loop()).defer_for(AFTERMATH_S)
-        self._names = set(view.workers)
+        self._names, self.are_machines_full = set(view.workers), are_all_full(view)
+        if self.are_machines_full:
+            background_queue(asyncio.get_running_loop()).defer_for(BLIND_S)
         return view, dict([*rows, *holder])
 
     async def _remove_dead(self, view: View, stored: dict[bytes, bytes]) -> bool:
@@ -209,7 +214,7 @@ class Heartbeat:
         may_balance = (self.is_unplanned and self._is_in(view)) or (
             min(staying, default="") == self._name
             and not self.has_lately_lost_workers()
-            and not (is_steady and elapsed_s() < self._rest_until)
+            and not (is_steady and (elapsed_s() < self._rest_until or self.are_machines_full))
         )
         inputs = (stored_plan, wishes, may_balance, self.handing_over)
         if inputs == self._settled_inputs and not (may_balance and elapsed_s() > self._balance_due):

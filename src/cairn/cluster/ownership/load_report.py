@@ -6,6 +6,7 @@ Background work is left out: it gives way to requests, and would end soon after 
 """
 
 import asyncio
+import os
 from collections.abc import Collection, Mapping
 from math import exp
 from operator import sub
@@ -14,6 +15,7 @@ import psutil
 from msgspec.structs import replace
 
 from cairn.cluster.directory import LoadReport, View
+from cairn.cluster.ownership.machines import Crowding
 from cairn.cluster.ownership.starvation import Starvation, usual_slowness
 from cairn.cluster.shard.shard import Shard
 from cairn.runtime.background import background_queue
@@ -23,7 +25,7 @@ from cairn.runtime.cores import cores_mark, machine_idle_s
 WINDOW_S = 1.0
 WORK_MEMORY_S, PACE_MEMORY_S = 15.0, 45.0
 """Long enough that a burst, or a neighbour on the machine's host, moves no shard."""
-IDLE_MEMORY_S = 5.0
+IDLE_MEMORY_S = 3.0
 FULL_SHARE, FULL_MEMORY_S = 0.8, 2.0
 """Calls queue at a worker whose live work takes more of its time than this, counting stolen time
 and waits for a core."""
@@ -41,11 +43,11 @@ class LoadMeter:
         self._began, self._clocks = monotonic_s(), _loop_clocks()
         self._live_s: dict[Shard, float] = {}
         self._fullness, self._host_slowness = 0.0, 1.0
-        self._starvation = Starvation()
+        self._starvation, self._crowding = Starvation(), Crowding()
         self._cores = cores_mark()
         self._pace_samples = 0
         self._machine = _machine_times()
-        self._idle_s = machine_idle_s()
+        self._idle_s, self._core_count = machine_idle_s(), len(os.sched_getaffinity(0))
 
     def review(
         self, shards: Collection[Shard], known_work: Mapping[int, float], view: View
@@ -81,16 +83,27 @@ class LoadMeter:
             shard.index: kept * known_work.get(shard.index, 0.0) + (1 - kept) * scale * seconds
             for shard, seconds in spent.items()
         }
-        report = LoadReport(pace_s, work, slowness, self._cores)
+        report = replace(
+            self.report, pace_s=pace_s, work=work, slowness=slowness, cores=self._cores
+        )
         is_starved = self._starvation.judge(view, report, is_full, self._host_slowness)
-        idle_cores = self._idle_cores(span_s)
-        self.report = replace(report, is_starved=is_starved, idle_cores=idle_cores)
+        self.report = replace(report, is_starved=is_starved)
+        self._review_machine(span_s, used_s, queued_s=wanted_s - used_s)
+        self.report = replace(self.report, is_crowded=self._crowding.judge(view, self.report, now))
 
-    def _idle_cores(self, span_s: float) -> float:
+    def _review_machine(self, span_s: float, used_s: float, queued_s: float) -> None:
+        def follow(last: float, seconds: float, memory_s: float) -> float:
+            newness = max(1 / self._pace_samples, 1 - exp(-span_s / memory_s))
+            return last + newness * (seconds / span_s - last)
+
         before_s, self._idle_s = self._idle_s, machine_idle_s()
-        newness = max(1 / self._pace_samples, 1 - exp(-span_s / IDLE_MEMORY_S))
-        last = self.report.idle_cores
-        return last + newness * ((self._idle_s - before_s) / span_s - last)
+        idle_s, last = self._idle_s - before_s, self.report
+        self.report = replace(
+            last,
+            core_count=self._core_count if self._idle_s else 0,
+            idle_cores=follow(last.idle_cores, idle_s, IDLE_MEMORY_S),
+            room_cores=follow(last.room_cores, idle_s + used_s - queued_s, WORK_MEMORY_S),
+        )
 
     def _stretch(self) -> float:
         """How much longer work takes because a virtual machine's host runs others meanwhile."""

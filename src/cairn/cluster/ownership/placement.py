@@ -86,7 +86,7 @@ def _handovers_to_postpone(
     workers: Mapping[str, WorkerInfo],
     work: Mapping[int, float],
 ) -> list[int]:
-    """A worker takes busy shards from live owners one at a time, as each brings a backlog."""
+    """Busy shards leave live owners one at a time, as each pauses and then brings a backlog."""
     optional = [
         index
         for index, (old, new) in enumerate(zip(plan, seats, strict=False))
@@ -95,17 +95,11 @@ def _handovers_to_postpone(
         and not owner.is_draining
         and work.get(index, 0.0) * owner.load.pace_s > LEAST_CORES
     ]
-    occupied = {name for name, worker in workers.items() if worker.is_settling} | {
-        seat.owner
+    is_occupied = any(worker.is_settling for worker in workers.values()) or any(
+        seat.owner and index not in optional and index not in workers[seat.owner].serving
         for index, seat in enumerate(seats)
-        if seat.owner and index not in optional and index not in workers[seat.owner].serving
-    }
-    postponed = []
-    for index in optional:
-        if (heir := seats[index].owner) in occupied:
-            postponed.append(index)
-        occupied.add(heir)
-    return postponed
+    )
+    return optional if is_occupied else optional[1:]
 
 
 def _promote(index: int, seat: Seat, workers: Mapping[str, WorkerInfo]) -> Seat:
