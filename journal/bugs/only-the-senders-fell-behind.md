@@ -31,7 +31,7 @@ Its `timeout` then began afresh, so 30 s in the queue and 30 s with no news pass
 | The same, less sharing callers as they arrive, traced | 80 | 13 / 22 | 17 / 38 | 11 | 0 | 7 to 27% |
 
 The last row is what we keep. Hosts took 1.3 cores in that run and 2.2 in the one above, which may be the whole difference, and both forwarded 1,200 frames a second.
-But sharing callers as they arrive has never shown a gain, so it is removed: `alternatives/share_callers_as_they_arrive.patch`. A single death was not timed.
+But sharing callers as they arrive has never shown a gain, so it was removed, and [came back later](../placing-by-machine.md). A single death was not timed.
 
 **Costs.** Servers got 18,500 events twice, against 11,400 to 13,800. Perhaps deaths that are noticed one by one move some lanes twice.
 A server whose `/version` hangs delays its second transaction by 2 s, once for each sender.

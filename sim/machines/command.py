@@ -39,7 +39,8 @@ _POSITIVE = click.FloatRange(min=0, min_open=True)
     type=(click.IntRange(min=1), float, click.Choice(get_args(Action)), str),
     multiple=True,
     metavar="STAGE SECOND ACTION HOSTS",
-    help="Kill, stop by SIGTERM, freeze, thaw or start these hosts' nodes.",
+    help="Kill, stop by SIGTERM, freeze, thaw or start these hosts' nodes. "
+    "Or slow: take a third of those machines' CPU for the rest of the run, which needs root.",
 )
 @click.option(
     "--preload",

@@ -10,6 +10,7 @@ import psutil
 
 from sim.machines.plan import Action, Plan
 from sim.machines.spending import Spending, Watcher
+from sim.machines.thief import steal_cpu
 from sim.servers.processes import Programs, allocated_bytes, send_signal
 
 SAMPLE_SECONDS = 60.0
@@ -39,7 +40,7 @@ class Node:
     def __init__(self, plan: Plan, host: str) -> None:
         self._plan = plan
         self._host = host
-        self._programs = Programs()
+        self._programs, self._thieves = Programs(), Programs()
 
     def act(self, action: Action) -> None:
         if action == "start":
@@ -48,6 +49,8 @@ class Node:
                 path = [str(_PRELOAD_HOOK), *filter(None, [os.getenv("PYTHONPATH")])]
                 command = ["env", f"PYTHONPATH={os.pathsep.join(path)}", *command]
             self._programs.start(command, self._plan.directory / "node.log")
+        elif action == "slow":
+            steal_cpu(self._thieves, self._plan.directory / "node.log")
         elif action == "stop":
             self._programs.stop(grace_seconds=_STOP_SECONDS)
         else:
@@ -56,6 +59,7 @@ class Node:
 
     def stop(self) -> None:
         self._programs.stop(grace_seconds=0)
+        self._thieves.stop(grace_seconds=0)
 
     def watch(self, stage: int, start: float, seconds: float) -> list[Usage]:
         """Go through a stage's faults, and return the usage in each of its minutes."""

@@ -7,7 +7,7 @@ from typing import Literal
 
 from sim.options import Options
 
-Action = Literal["kill", "stop", "freeze", "thaw", "start"]
+Action = Literal["kill", "stop", "freeze", "thaw", "start", "slow"]
 FEDERATION_PORT = 8448
 
 

@@ -134,7 +134,7 @@ async def test_new_standbys_wait_until_some_machine_has_room(tmp_path, monkeypat
         await eventually(lambda: local.cluster.view.is_settled() and not cold())
         with monkeypatch.context() as patch:
             patch.setattr(heartbeat, "are_all_full", lambda view: True)
-            await local.kill("w0")
+            await local.crash("w0")
             await eventually(lambda: "w0" not in local.cluster.view.workers)
             await eventually(lambda: local.cluster.view.is_served())
             served_at = beats()

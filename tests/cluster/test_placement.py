@@ -13,7 +13,7 @@ SHARDS = 48
 def settle(plan, nodes, draining=(), work=None, paces=None):
     """Replan until nothing changes, with every assigned copy warm by the next step."""
     work, paces = work or {}, paces or {}
-    for _ in range(20):
+    for _ in range(20 + SHARDS):  # Busy shards move one in each step.
         workers = {}
         for name, node in nodes.items():
             warm = [index for index, seat in enumerate(plan) if name in (seat.owner, seat.standby)]

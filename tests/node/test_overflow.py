@@ -24,6 +24,7 @@ CLIENTS = LONG_LINE + 10
 async def pair(authority, monkeypatch):
     """Two fronts. `surge` calls the first while no handshake can be done, and then lets them."""
     monkeypatch.setattr(overflow, "EVEN_MARGIN", 0)
+    monkeypatch.setattr(overflow, "SURGE_S", 0)
     identity, trust = authority.issue(), ssl.create_default_context(cafile=authority.certificate)
     may_answer, held, writers = asyncio.Event(), [], []
 
@@ -138,3 +139,29 @@ async def test_only_an_emptier_front_with_the_same_certificate_and_a_short_line_
     pair.far.http.connections, own = set(range(900)), pair.far.http.connections
     assert far.room(b"same", 1000) == 0
     pair.far.http.connections = own
+
+
+@pytest.mark.parametrize("is_surge", [True, False])
+async def test_a_surge_is_shared_evenly_though_no_line_forms(
+    pair, authority, monkeypatch, is_surge
+):
+    """They come one by one, as they do at a front whose loop is too slow to accept them faster."""
+    monkeypatch.setattr(overflow, "SURGE_S", 300 * is_surge)
+    monkeypatch.setattr(overflow, "EVEN_SHARE", 1)
+    near, far = pair.near, pair.far
+    near.overflow._line = lambda: 0
+    trust, streams = ssl.create_default_context(cafile=authority.certificate), []
+    try:
+        for _ in range(8 * LONG_LINE):
+            streams.append(await asyncio.open_connection("127.0.0.1", near.port, ssl=trust))
+            near.overflow.review()
+            excess = len(near.http.connections) - len(far.http.connections)
+            if is_surge and excess > LONG_LINE:
+                await eventually(lambda: any(n for _, n in near.overflow._spare_room.values()))
+        answers = await asyncio.gather(*map(ask, streams))
+    finally:
+        for _, writer in streams:
+            writer.transport.abort()
+    kept, shared = (answers.count(b'["%b","127.0.0.1"]' % name) for name in (b"near", b"far"))
+    assert kept + shared == len(streams)
+    assert abs(kept - shared) <= 2 * LONG_LINE if is_surge else not shared

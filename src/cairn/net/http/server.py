@@ -11,7 +11,6 @@ import logging
 import socket
 import ssl
 from collections.abc import Awaitable, Callable, Sequence
-from functools import partial
 from pathlib import Path
 from typing import Generic, TypeVar
 
@@ -20,7 +19,7 @@ from cairn.net.http.admission_queue import AdmissionQueue, Lane
 from cairn.net.http.connection import Connection
 from cairn.net.http.request import HttpRequest
 from cairn.net.http.responses import Answer, Headers, Heads, stream, whole
-from cairn.net.http.tls import SecureConnection, server_context
+from cairn.net.http.tls import Diversion, SecureConnection, server_context
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
@@ -48,6 +47,7 @@ class HttpServer(Generic[R]):
         self.new_request = new_request
         self.begin = AdmissionQueue(lanes, lane_of, is_too_late, self._start).enter
         self.connections: set[Connection] = set()
+        self.divert: Diversion = lambda connection, hello: False
         self._answer = answer
         self._loop = asyncio.get_running_loop()
         self._running: set[R] = set()
@@ -75,7 +75,7 @@ class HttpServer(Generic[R]):
         """For a client that another front has forwarded. It is not forwarded again."""
         if self._tls is None or self._is_draining:
             raise Unavailable("This front is not serving")
-        return SecureConnection(self, self._tls, may_withdraw=False)
+        return SecureConnection(self, self._tls, divert=None)
 
     async def drain(self, patience_s: float) -> None:
         """Take no more connections, and wait for the requests that are open."""
@@ -94,7 +94,9 @@ class HttpServer(Generic[R]):
         await asyncio.sleep(0.01)
 
     async def _listen(self, listener: socket.socket, tls: ssl.SSLContext | None) -> None:
-        accept = partial(Connection, self) if tls is None else partial(SecureConnection, self, tls)
+        def accept() -> Connection:
+            return Connection(self) if tls is None else SecureConnection(self, tls, self.divert)
+
         self._listeners.append(
             await self._loop.create_server(accept, sock=listener, backlog=BACKLOG)
         )

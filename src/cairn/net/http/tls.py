@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ssl
+from collections.abc import Callable
 from pathlib import Path
 
 from cairn.net.http.connection import Connection, Host, party_of
@@ -25,12 +26,17 @@ def server_context(certificate: Path, key: Path, group: str = "system") -> ssl.S
     return context
 
 
+Diversion = Callable[[Connection, bytes], bool]
+"""Given a new connection and its first bytes. Says whether it has taken them over."""
+
+
 class SecureConnection(Connection):
     is_secure = True
 
-    def __init__(self, host: Host, context: ssl.SSLContext, may_withdraw: bool = True) -> None:
+    def __init__(self, host: Host, context: ssl.SSLContext, divert: Diversion | None) -> None:
+        """With no `divert`, the connection is served here whatever happens."""
         super().__init__(host)
-        self._may_withdraw = may_withdraw
+        self._divert = divert
         self._records = Records(context)
         self._is_greeted = False
         self._loop = asyncio.get_running_loop()
@@ -59,7 +65,7 @@ class SecureConnection(Connection):
     def withdraw(self) -> bytes:
         """Leave the line for a handshake, if no work has been done yet. Gives all that has come."""
         received = self._hello + self._after_hello
-        is_untouched = self._hello and self._hello_bytes == len(received) and self._may_withdraw
+        is_untouched = self._hello and self._hello_bytes == len(received) and self._divert
         if is_untouched and not self.transport.is_closing() and handshakes().leave(self._greet):
             return received
         return b""
@@ -89,7 +95,7 @@ class SecureConnection(Connection):
             self.transport.abort()
         elif self._hello:
             self._after_hello += data
-        else:
+        elif not (self._hello_bytes == len(data) and self._divert and self._divert(self, data)):
             self._hello = data
             handshakes().join(self._greet, party_of(self.peer))
 

@@ -48,10 +48,11 @@ class DrainingFront:
     def _follow_view(self) -> None:
         view, node = self._front.cluster.view, self._access.node
         mark = view.drained[node] if view.is_drained(node) else ""
+        is_full = node in view.crowded_nodes() or node in view.starved_nodes()
+        self._overflow.takes_clients = not (mark or is_full)
         if mark != self._mark:
             self._tasks.cancel()
             self._mark, self._dismissed_share = mark, 0.0
-            self._overflow.takes_clients = not mark
             if mark:
                 self._tasks.spawn(self._let_clients_go(mark))
 
