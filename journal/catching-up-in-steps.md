@@ -53,3 +53,22 @@ That nodes divide the time is **not measured**, as all runs had four cores.
 
 ## Measurements
 
+From `tests/importing/scale_benchmark.py`, into one node. Four cores were shared with other work, at a load of 120 to 290 on the machine's 32, so wall times are long and uneven. One run each, and 0.7.0 was not run beside them.
+
+| Events | Stage | Wall | CPU an event: all, command, PostgreSQL, shard worker | `check` said |
+|---|---|---|---|---|
+| 30,000 | Copy | 44 s | 566, 207, 80, 257 µs | 14 s |
+| 300,000 | Copy | 145 s | 372, 88, 35, 187 µs | 122 s |
+| 30,000 | Catching up | 26 s | 531, 183, 113, 223 µs | |
+| 300,000 | Catching up | 163 s | 499, 116, 97, 211 µs | |
+
+| Memberships | Two rehearsals | Cutover | Longest send | PostgreSQL's CPU over all three |
+|---|---|---|---|---|
+| 2 million, reading all 10,000 to-device messages and every part of the queue in each pass | 1.44, 1.48 s | 1.75 s | 1.38 s | 54 s |
+| 2 million | 0.86, 1.53 s | 1.42 s | 1.18 s | 43 s |
+| 20 million | 0.95, 0.82 s | 1.38 s | 1.95 s | 330 s |
+
+Only `room_memberships` had that size: the rooms' current states were small. A test counts the rows that a pass reads beside a state of 20,000. The pause at 80 million is extrapolated.
+The aim of ten minutes for a day's changes is not shown. It is 72 minutes of CPU, 30 of them in shard workers, so it needs several nodes, and receipts and other changes are still copied by one process.
+
+A move that the real 0.7.0 began was continued by this command, then by 0.7.0's again, and cut over at level 7, with all states and histories right.
