@@ -1,13 +1,16 @@
 """`cairn compact` on a server that is busy or failing, and when the command itself is stopped."""
 
 import asyncio
+import json
 from types import SimpleNamespace
 
 import click
 import pytest
+from click.testing import CliRunner
 
 from cairn.api.admin import budget
-from cairn.cli import connect
+from cairn.cli import batches, connect
+from cairn.cli.commands import compact
 from cairn.cluster.sealed import settle, upkeep, usage
 from cairn.cluster.settings import Settings
 from cairn.rooms.compaction import cutting
@@ -135,3 +138,46 @@ def test_the_command_retries_only_what_it_is_asked_to_and_not_for_ever(monkeypat
     monkeypatch.setattr(connect, "RECOVERY_PATIENCE_S", 0.01)
     with pytest.raises(click.ClickException, match="Later"):
         client.persist("POST", "/")
+
+
+@pytest.mark.parametrize("is_finalized", [True, False])
+async def test_the_command_asks_once_for_each_shard(cairn, monkeypatch, is_finalized):
+    ada = await Client(Target.of(cairn)).register(f"ada{is_finalized:d}")
+    rooms = [await ada.create_room() for _ in range(9)]
+    for room_id in rooms:
+        await ada.send(room_id, {"msgtype": "m.text", "body": "hi"})
+    paths, request = [], connect.AdminClient.request
+
+    def noted(client, method, path, *rest):
+        paths.append(path)
+        return request(client, method, path, *rest)
+
+    listed = connect.AdminClient(cairn.data).call("GET", f"{budget.ADMIN}/rooms")
+    monkeypatch.setattr(connect.AdminClient, "request", noted)
+    monkeypatch.setattr(compact, "FROM_LEVEL", compact.FROM_LEVEL if is_finalized else 1000)
+    options = ["--keep-newest=0", "--at-once", "--yes", "--json", f"--dir={cairn.data}"]
+    result = await asyncio.to_thread(CliRunner().invoke, compact.command, options)
+    assert sorted(each["room_id"] for each in json.loads(result.stdout)["rooms"]) == sorted(rooms)
+    shards = {compact.shard_of(room_id, listed["shards"]) for room_id in listed["rooms"]}
+    asked = [path for path in paths if path.endswith("/compact")]
+    assert len(asked) == len(shards if is_finalized else listed["rooms"])
+    assert len(shards) < len(rooms)
+
+
+async def test_a_room_that_fails_hides_no_cut_before_it(cairn):
+    ada = await Client(Target.of(cairn)).register("cleo")
+    first, last = await ada.create_room(), await ada.create_room()
+    client, path = connect.AdminClient(cairn.data), f"{budget.ADMIN}/compact"
+    wish = {"rooms": [first, "!unknown:cairn.test", last], "keep_newest": 0, "at_once": True}
+    (done,) = client.call("POST", path, wish)["rooms"]
+    assert (done["room_id"], done["checkpoint"]["number"]) == (first, 1)
+    assert client.request("POST", path, wish | {"rooms": wish["rooms"][1:]})[0] == 404
+    assert client.call("POST", path, wish | {"rooms": []}) == {"rooms": []}
+    assert client.request("POST", path, wish | {"rooms": [last] * 1001})[0] == 400
+    assert client.call("POST", path, wish | {"rooms": [last]})["rooms"][0]["events"]
+
+
+def test_the_command_asks_again_for_the_rooms_that_a_reply_lacks():
+    client = SimpleNamespace(persist=lambda _, path, body, timeout_s: {"rooms": body["rooms"][:2]})
+    groups = [list("abcde"), [], list("f")]
+    assert batches.post_rooms(client, "", "/", groups, {}) == list("abcdef")

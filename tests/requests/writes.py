@@ -271,6 +271,12 @@ BY_ADMINS = [
         MESSAGES,
         (SAY, SAY),
     ),
+    Write(
+        f'admin: POST {CAIRN}/compact {{"rooms":["$room"],"keep_newest":1,"at_once":true}}',
+        (SAY, SAY),
+        MESSAGES,
+        (SAY, SAY),
+    ),
     Write(f"admin: POST {CAIRN}/rooms/$room/thaw"),
     Write(f"admin: POST {CAIRN}/rooms/$room/unverified"),
     Write(f"admin: DELETE {CAIRN}/rooms/$room/unverified"),

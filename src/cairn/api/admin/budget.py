@@ -1,5 +1,6 @@
 """The disk budget, compaction and verification."""
 
+from contextlib import suppress
 from itertools import zip_longest
 from typing import Annotated
 
@@ -11,11 +12,12 @@ from cairn.api.http import Reply, Request, route
 from cairn.cluster.deployment.home import SetupError
 from cairn.cluster.deployment.total import set_budget
 from cairn.cluster.site import Site
-from cairn.protocol.errors import invalid_param
+from cairn.protocol.errors import MatrixError, invalid_param
 from cairn.rooms.compaction.auditing import rooms_on
 from cairn.rooms.compaction.growth import thaw
 from cairn.rooms.compaction.retention import RoomRule, list_rules, read_rule, set_rule
-from cairn.runtime.clock import now_ms
+from cairn.runtime.clock import monotonic_s, now_ms
+from cairn.runtime.errors import Unavailable
 from cairn.services.accounts.state_allowance import reset_state_use, state_use
 from cairn.services.budget.by_hand import ByHand
 from cairn.services.budget.freeing import history_of, time_ago
@@ -26,7 +28,9 @@ from cairn.services.budget.verifying import check_fragments, check_room
 from cairn.services.rooms.aliases import resolve_alias
 
 ADMIN = "/_cairn/admin/v1"
-MAX_OWNERS = 1000
+MAX_OWNERS = MAX_ROOMS = 1000
+ANSWER_AFTER_S = 10.0
+"""So that a command shows its progress, and a node that dies takes few results with it."""
 
 Count = Annotated[int, Meta(ge=0, le=2**62)]
 
@@ -49,6 +53,10 @@ class _Compaction(Struct, forbid_unknown_fields=True):
     unless_exempt: bool = False
     at_once: bool = False
     dry_run: bool = False
+
+
+class _Compactions(_Compaction, kw_only=True):
+    rooms: Annotated[list[str], Meta(max_length=MAX_ROOMS)]
 
 
 @route("GET", ADMIN + "/budget", for_admins)
@@ -128,9 +136,27 @@ async def put_rule(request: Request, room_id: str) -> Reply:
 
 @route("POST", ADMIN + "/rooms/{room_id}/compact", for_admins)
 async def compact(request: Request, room_id: str) -> Reply:
+    return await _compact(request, room_id, await request.json(_Compaction, empty=b"{}"))
+
+
+@route("POST", ADMIN + "/compact", for_admins)
+async def compact_several(request: Request) -> Reply:
+    """In turn, with one check of the token, which for the operator's is a read of etcd.
+
+    It may stop early, and the caller then asks for the rest. Only the first room's failure is
+    an error, since that would hide what has been cut.
+    """
+    wish, deadline = await request.json(_Compactions), monotonic_s() + ANSWER_AFTER_S
+    done = [await _compact(request, room_id, wish) for room_id in wish.rooms[:1]]
+    with suppress(MatrixError, Unavailable):
+        while len(done) < len(wish.rooms) and monotonic_s() < deadline:
+            done.append(await _compact(request, wish.rooms[len(done)], wish))
+    return {"rooms": done}
+
+
+async def _compact(request: Request, room_id: str, wish: _Compaction) -> dict[str, object]:
     """With no limit given, it keeps what is younger than `history.min_age`."""
-    front, wish = request.front, await request.json(_Compaction, empty=b"{}")
-    age_ms = wish.older_than_ms
+    front, age_ms = request.front, wish.older_than_ms
     if age_ms is None and wish.keep_newest is None:
         age_ms = int(history_of(front).min_age * 1000)
     grace_ms = 0 if wish.at_once else history_of(front).delivery_grace_ms()

@@ -1,5 +1,6 @@
 """`cairn compact`."""
 
+from itertools import zip_longest
 from pathlib import Path
 from typing import Any
 
@@ -7,10 +8,14 @@ import click
 from humanfriendly import format_size, format_timespan
 
 from cairn.cli import options
-from cairn.cli.batches import ADMIN, post_all, room_path
+from cairn.cli.batches import ADMIN, post_all, post_rooms, room_path
 from cairn.cli.confirming import confirm_loss, yes_option
 from cairn.cli.connect import AdminClient
 from cairn.cli.quantities import duration_ms
+from cairn.cluster.shard.operations import shard_of
+
+FROM_LEVEL = 8
+"""From which every node takes several rooms in a request."""
 
 
 @click.command("compact")
@@ -36,13 +41,17 @@ def command(
     if keep_newest is not None and older_than is not None:
         raise click.UsageError("Give --keep-newest or --older-than, not both.")
     client = AdminClient(directory)
-    rooms = [room] if room else _rooms_not_exempt(client)
+    by_shard = [[room]] if room else _rooms_not_exempt(client)
     spared_ms: set[int] = set()
 
     def compact(label: str, dry_run: bool) -> list[dict[str, Any]]:
         wish = {"keep_newest": keep_newest, "older_than_ms": older_than, "dry_run": dry_run}
         wish |= {"unless_exempt": room is None, "at_once": at_once}
-        results = post_all(client, label, [room_path(r, "compact") for r in rooms], wish)
+        if client.charter.format >= FROM_LEVEL:
+            results = post_rooms(client, label, f"{ADMIN}/compact", by_shard, wish)
+        else:
+            paths = [room_path(r, "compact") for turn in zip_longest(*by_shard) for r in turn if r]
+            results = post_all(client, label, paths, wish)
         spared_ms.update(result["spared_ms"] for result in results if "spared_ms" in result)
         return [result for result in results if result["events"]]
 
@@ -73,7 +82,12 @@ def _summary(cut: list[dict[str, Any]]) -> str:
     return f"{events} events in {len(cut)} rooms: {format_size(size)} of JSON"
 
 
-def _rooms_not_exempt(client: AdminClient) -> list[str]:
+def _rooms_not_exempt(client: AdminClient) -> list[list[str]]:
+    """Each shard's, in the order that they are stored."""
     listed = client.persist("GET", f"{ADMIN}/rooms")
     exempt = set(listed["exempt"])
-    return [room for room in listed["rooms"] if room not in exempt]
+    by_shard: list[list[str]] = [[] for _ in range(listed["shards"])]
+    for room in listed["rooms"]:
+        if room not in exempt:
+            by_shard[shard_of(room, len(by_shard))].append(room)
+    return by_shard
