@@ -142,9 +142,10 @@ def test_the_command_retries_only_what_it_is_asked_to_and_not_for_ever(monkeypat
 
 @pytest.mark.parametrize("is_finalized", [True, False])
 async def test_the_command_asks_once_for_each_shard(cairn, monkeypatch, is_finalized):
-    ada = await Client(Target.of(cairn)).register(f"ada{is_finalized:d}")
-    rooms = [await ada.create_room() for _ in range(9)]
-    for room_id in rooms:
+    ada, rooms = await Client(Target.of(cairn)).register(f"ada{is_finalized:d}"), []
+    count = connect.AdminClient(cairn.data).call("GET", f"{budget.ADMIN}/rooms")["shards"]
+    while len({compact.shard_of(each, count) for each in rooms}) == len(rooms):
+        rooms.append(room_id := await ada.create_room())
         await ada.send(room_id, {"msgtype": "m.text", "body": "hi"})
     paths, request = [], connect.AdminClient.request
 
@@ -158,10 +159,9 @@ async def test_the_command_asks_once_for_each_shard(cairn, monkeypatch, is_final
     options = ["--keep-newest=0", "--at-once", "--yes", "--json", f"--dir={cairn.data}"]
     result = await asyncio.to_thread(CliRunner().invoke, compact.command, options)
     assert sorted(each["room_id"] for each in json.loads(result.stdout)["rooms"]) == sorted(rooms)
-    shards = {compact.shard_of(room_id, listed["shards"]) for room_id in listed["rooms"]}
+    shards = {compact.shard_of(room_id, count) for room_id in listed["rooms"]}
     asked = [path for path in paths if path.endswith("/compact")]
     assert len(asked) == len(shards if is_finalized else listed["rooms"])
-    assert len(shards) < len(rooms)
 
 
 async def test_a_room_that_fails_hides_no_cut_before_it(cairn):
