@@ -10,7 +10,7 @@ import asyncio, psutil
 from cairn.node import garbage
 
 async def upkeep():
-    turns = iter(range(garbage.FULL_EVERY + 1))
+    turns = iter(range(garbage.TRIM_EVERY + 1))
     garbage.aligned_rest_s = lambda _: int(next(turns, None) is None and task.cancel())
     await asyncio.wait([task := asyncio.create_task(garbage.collect_garbage())])
     assert task.cancelled()

@@ -13,27 +13,24 @@ class Knot:
         self.end = self
 
 
+LONG = 10_000
+"""Turns, which would take 40 minutes."""
+
+
 @pytest.mark.parametrize(
-    ("spare_blocks", "drawn", "expected"),
-    [
-        (0, 0, garbage.WEIGH_EVERY),
-        (garbage.SPARE_BLOCKS << 10, 0, 200),
-        (garbage.SPARE_BLOCKS << 10, 70, 70),
-    ],
+    ("spare_blocks", "expected"), [(0, garbage.WEIGH_EVERY), (garbage.SPARE_BLOCKS << 10, LONG)]
 )
-async def test_a_cycle_that_was_set_aside_is_freed_when_memory_or_time_runs_out(
-    monkeypatch, spare_blocks, drawn, expected
+async def test_a_cycle_that_was_set_aside_is_freed_only_when_memory_runs_out(
+    monkeypatch, spare_blocks, expected
 ):
     monkeypatch.setattr(garbage, "INTERVAL_S", 0)
-    monkeypatch.setattr(garbage, "FULL_EVERY", 200)
-    monkeypatch.setattr(garbage.chance, "randrange", lambda _: drawn)
     knot, turns = Knot(), 0
     watched, collecting = (
         weakref.ref(knot),
         asyncio.create_task(garbage.collect_garbage(spare_blocks)),
     )
     try:
-        while watched() is not None and turns < 300:
+        while watched() is not None and turns < LONG:
             await asyncio.sleep(0)
             if (turns := turns + 1) == 5:
                 del knot

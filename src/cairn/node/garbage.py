@@ -10,13 +10,11 @@ import gc
 import sys
 from itertools import count
 
-from cairn.runtime.background import background_queue
 from cairn.runtime.memory import CLASSES
 from cairn.runtime.randomness import chance
 from cairn.runtime.tasks import aligned_rest_s
 
 INTERVAL_S = 0.25
-FULL_EVERY = 7200
 SAMPLE_EVERY, FEW_OBJECTS = 8, 50
 WEIGH_EVERY, SPARE_BLOCKS = 40, 8_000_000
 """More than full caches take, as a full collection stops a worker for half a second."""
@@ -61,20 +59,16 @@ def unexplained_bytes() -> int:
 async def collect_garbage(spare_blocks: int = SPARE_BLOCKS) -> None:
     """A worker makes almost no cycles, and walking its parked requests would take up to a fifth
     of its time. So new objects are set aside unseen, for as long as samples find few cycles among
-    them. What that misses is collected when memory has doubled, or else every half hour.
-    Each process draws its own moment for that, as those that start together would stop together.
+    them. What that misses is collected when memory has doubled, and never by the clock,
+    since that stops the process for up to half a second and finds next to nothing.
     """
-    full_turn, is_due = chance.randrange(FULL_EVERY), False
-    background = background_queue(asyncio.get_running_loop())
+    trim_turn = chance.randrange(TRIM_EVERY)  # Or those that start together would stop together.
     found, most_blocks, most_bytes = 0, spare_blocks, unexplained_bytes() + SPARE_BYTES
     for turn in count(1):
         await asyncio.sleep(aligned_rest_s(INTERVAL_S))
-        is_heavy = turn % WEIGH_EVERY == 0 and (
+        if turn % WEIGH_EVERY == 0 and (
             sys.getallocatedblocks() > most_blocks or unexplained_bytes() > most_bytes
-        )
-        is_due |= turn % FULL_EVERY == full_turn
-        if is_heavy or (is_due and not background.is_deferring):
-            is_due = False
+        ):
             gc.unfreeze()
             gc.collect()
             most_blocks = max(2 * sys.getallocatedblocks(), spare_blocks)
@@ -82,5 +76,5 @@ async def collect_garbage(spare_blocks: int = SPARE_BLOCKS) -> None:
         elif found > FEW_OBJECTS or turn % SAMPLE_EVERY == 0:
             found = gc.collect(1)
         gc.freeze()
-        if turn % TRIM_EVERY == full_turn % TRIM_EVERY:
+        if turn % TRIM_EVERY == trim_turn:
             give_back_free_pages()
