@@ -107,3 +107,21 @@ async def test_a_rooms_own_rule_still_ends_them(tell, monkeypatch):
             assert bool(held(shard, OUTBOUND, scene.room.room_id)) == is_kept
 
     await tell(story)
+
+
+async def test_a_cut_in_a_crowded_share_reads_no_other_rooms_copies(tell, monkeypatch):
+    def story(shard):
+        for name in "abc":
+            missed(shard, name, crowding(shard), body=LARGE).cut()
+        scene, read, oldest_first = missed(shard, "d", ours=3), set(), undelivered._oldest_first
+        cutting = shard.call  # Jobs run in its pauses.
+
+        def noted(shard, room_id, *rest):
+            read.update([room_id] if shard.call is cutting else [])
+            return oldest_first(shard, room_id, *rest)
+
+        monkeypatch.setattr(undelivered, "_oldest_first", noted)
+        scene.cut()
+        assert is_crowded(shard, OUTBOUND) and read == {scene.room.room_id}
+
+    await tell(story)

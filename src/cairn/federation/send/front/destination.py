@@ -10,11 +10,12 @@ from math import inf
 
 from msgspec.structs import replace
 
+from cairn.federation.send.front.backlogs import Backlog
 from cairn.federation.send.front.parcels import Context, Parcel, in_order, mark_delivered, tracked
 from cairn.federation.send.front.questions import Questions
 from cairn.federation.send.front.replay import Replay
 from cairn.federation.send.front.transmitter import Transmitter, rest_after
-from cairn.federation.send.front.window import Window
+from cairn.federation.send.front.window import LEAD_EVENTS, Window
 from cairn.federation.send.shard.absences import caught_up, owed_to, postpone, seal_updates
 from cairn.federation.send.shard.catch_up import owe_rows, who_is_out
 from cairn.federation.send.shard.doubts import end_doubts, note_doubts
@@ -119,10 +120,17 @@ class Destination:
         if not self.is_active or self._alarm or len(signals) >= MAX_SIGNALS:
             self._wake()
 
-    def events(self) -> list[Parcel]:
-        """Those that the server is behind with."""
-        waiting = chain(self.pdus, *(window.waiting() for window, _ in self._windows.values()))
-        return list({p.row.event.event_id: p for p in waiting if isinstance(p.row, Pdu)}.values())
+    def backlog(self, now: float) -> Backlog | None:
+        """The events that the server is behind with. It is asked each second, so no long queue
+        is walked: with windows, only the few events that they have let through are in `pdus`."""
+        queues = [window.waiting() for window, _ in self._windows.values()]
+        if not (firsts := [queue[0].arrived_at for queue in (self.pdus, *queues) if queue]):
+            return None
+        events = len(self.pdus) + sum(map(len, queues))
+        if queues:
+            rows = {id(parcel.row) for parcel in self.pdus}
+            events -= sum(id(p.row) in rows for queue in queues for p in queue[:LEAD_EVENTS])
+        return Backlog(self.server, events, int((now - min(firsts)) * 1000))
 
     def unsent(self) -> Iterator[Parcel]:
         """All but the events that it has acknowledged, and that only await their question."""

@@ -234,14 +234,8 @@ class _Assignment:
 
     def backlogs(self) -> list[Backlog]:
         now = monotonic_s()
-        queues = (
-            (each.server, each.events()) for each in self._destinations.values() if each.is_busy
-        )
-        return [
-            Backlog(server, len(events), int((now - min(p.arrived_at for p in events)) * 1000))
-            for server, events in queues
-            if events
-        ]
+        busy = (each.backlog(now) for each in self._destinations.values() if each.is_busy)
+        return [backlog for backlog in busy if backlog]
 
     def note_absence(self, server: str, retry_at: float) -> None:
         if self.mask >> lane_of(server) & 1:
