@@ -18,7 +18,7 @@ from cairn.cluster.shard.tables import Keep, Retention, Table
 from cairn.rooms.model import Entry
 from cairn.rooms.room import Room
 from cairn.rooms.store.schema import NUMBER_BYTES
-from cairn.rooms.views.news import Unread
+from cairn.rooms.views.news import MAX_UNREAD_THREADS, Unread
 from cairn.rooms.views.push_rules import SILENT
 from cairn.rooms.views.sight import is_withheld
 from cairn.rooms.views.updates import MAIN_THREAD, Alert
@@ -28,6 +28,8 @@ from cairn.runtime.memory import MIB, MemoryClass
 BLOCK_EVENTS = 128
 PAGE_ROWS = 64
 SPAN_EVENTS = 16_384
+MOST_ROWS_AT_A_CUT = 2048
+"""About 2 ms, for a quarter of a million messages. The room is held meanwhile."""
 SUMS = MemoryClass("sums of messages that notify", 32 * MIB)
 
 TALLIES = Table(
@@ -97,6 +99,13 @@ def is_tallied(room: Room, number: int, thread: str) -> bool:
     return TALLIES.get(room.shard, key) is not None
 
 
+def has_tallied(room: Room, alert: Alert) -> bool:
+    block, offset = divmod(alert.number, BLOCK_EVENTS)
+    key = _key(room, alert.thread != MAIN_THREAD, block) + alert.thread.encode()
+    stored = TALLIES.get(room.shard, key)
+    return bool(stored and int.from_bytes(_decode(stored).bits) >> offset & 1)
+
+
 def tallied_thread(room: Room, number: int) -> str:
     """The thread in which an event notified. Unlike its content, this outlasts a redaction."""
     block, offset = divmod(number, BLOCK_EVENTS)
@@ -113,6 +122,21 @@ def forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
         for key, stored in list(TALLIES.under(room.shard, _key(room, is_threads, block))):
             if (bits := int.from_bytes((row := _decode(stored)).bits)) >> offset & 1:
                 _put(room, target.number, key, row, bits ^ 1 << offset)
+
+
+def past_cut(room: Room) -> dict[str, int] | None:
+    """How many each thread has. None if that would take long to read, or much to tell."""
+    left = Counter[str]()
+    for is_threads in (False, True):
+        start = _key(room, is_threads, room.head.cut // BLOCK_EVENTS)
+        end, stem = _key(room, is_threads, room.last_number // BLOCK_EVENTS + 1), len(start)
+        rows = TALLIES.scan(room.shard, start, end, MOST_ROWS_AT_A_CUT)
+        if len(rows) == MOST_ROWS_AT_A_CUT:
+            return None
+        for key, stored in rows:
+            block = int.from_bytes(key[stem - NUMBER_BYTES : stem])
+            left[key[stem:].decode()] += _after(room, block, _decode(stored), -1).bit_count()
+    return dict(left) if len(left) <= MAX_UNREAD_THREADS else None
 
 
 def drop_blocks(room: Room) -> None:

@@ -21,6 +21,7 @@ from cairn.rooms.notifications.mentions import last_mentions
 from cairn.rooms.notifications.older_unread import OlderUnread
 from cairn.rooms.notifications.read_marks import ReadMarks
 from cairn.rooms.notifications.recent import alerts_after, has_more_after, loud_alerts_before
+from cairn.rooms.notifications.tallies import has_tallied
 from cairn.rooms.notifications.verdicts import Allowance, known_to_notify
 from cairn.rooms.registry import open_room, peek_head
 from cairn.rooms.room import Room
@@ -85,10 +86,12 @@ def forget_redacted(room: Room, target: Entry, redaction: Entry) -> None:
 
 
 def unread_in(sight: Sight, through: int, allowance: Allowance) -> Unread:
-    marks, unread, counted = ReadMarks(sight), Unread(through), []
+    marks, unread, counted = ReadMarks(sight), Unread(through, is_tallied=True), []
     for alert, level, is_read in _judged(sight, marks, marks.everywhere, through):
         counted.append(alert.number)
         if not is_read:
+            if level != SILENT and not unread.counts:  # Those before format 5 are the oldest.
+                unread.is_tallied = has_tallied(sight.room, alert)
             unread.add(alert, level)
     if has_more_after(sight.room, marks.everywhere, ENOUGH_LOUD - 1):
         OlderUnread(sight, marks, unread, counted).add(allowance)

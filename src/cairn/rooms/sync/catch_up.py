@@ -189,7 +189,7 @@ def _add_room(
     if news := _joined(sight, question, want, answer.position, receipts):
         answer.joined.append(news)
     if (news or want.needs_count) and question.views[want.view] != QUIET:
-        answer.unread[room.room_id] = Unread(answer.position)
+        answer.unread[room.room_id] = Unread(answer.position, is_tallied=True)
         with contained(shard, room.room_id):
             answer.unread[room.room_id] = unread_in(sight, answer.position, allowance)
     return True

@@ -15,6 +15,7 @@ from cairn.protocol.visibility import visibility_of
 from cairn.rooms.model import ACCEPTED, Checkpoint, Entry, StateChange, StateVersion
 from cairn.rooms.notifications.alerts import MENTIONS, alert_of, may_highlight
 from cairn.rooms.notifications.mentions import remember_mentions
+from cairn.rooms.notifications.tallies import past_cut
 from cairn.rooms.relations import on_bundle_change
 from cairn.rooms.room import Room
 from cairn.rooms.store.ground import Ground
@@ -63,7 +64,8 @@ def publish_start(room: Room) -> None:
 
 def publish_cut(room: Room, checkpoint: Checkpoint) -> None:
     """It takes a position even if nobody follows, so that every count is before or after it."""
-    ROOM.add(room.shard, room.room_id, Cut(room.shard.next_position(), checkpoint.cut))
+    cut = Cut(room.shard.next_position(), checkpoint.cut, past_cut(room))
+    ROOM.add(room.shard, room.room_id, cut)
 
 
 def publish_redaction(room: Room, target: Entry, redaction: Entry) -> None:

@@ -85,9 +85,12 @@ class Unread(msgspec.Struct, array_like=True):
     """For each thread: notifications, highlights, and the position of the newest."""
     unjudged: int = 0
     """Events that may add to the counts, if the shard is asked again."""
+    is_tallied: bool = False
+    """It is known to have only messages that `tallies` has, of which a cut says what it leaves."""
 
     def add(self, alert: Alert, level: int) -> None:
         if level != SILENT:
+            self.is_tallied &= alert.is_speech
             self.add_many(alert.thread, 1, int(level == HIGHLIGHT), alert.position)
 
     def add_many(self, thread: str, notifications: int, highlights: int, newest: int) -> None:

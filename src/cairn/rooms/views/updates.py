@@ -134,6 +134,8 @@ class Cut(_Update, tag=8):
     """Unread counts from before this position may include events that are now compacted."""
 
     cut: int
+    left: dict[str, int] | None = None
+    """By thread, the messages past the cut that notify by the predefined rules, if known."""
 
 
 Update = Start | Line | Typing | Receipt | DeviceChange | Presence | Correction | Stale | Cut

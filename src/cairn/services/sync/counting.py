@@ -1,6 +1,7 @@
 """Keeping a device's unread counts up to date from tails, once a shard has given it a start."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from operator import attrgetter
@@ -14,6 +15,7 @@ from cairn.rooms.notifications.alerts import has_stock_rules, level_in_line
 from cairn.rooms.notifications.verdicts import BLOCK_EVENTS, EVENTS_IN_A_BURST, EVENTS_PER_S
 from cairn.rooms.sync.catch_up import count_unread
 from cairn.rooms.views.news import OLDER_THREADS, News, Unread, View, Viewer
+from cairn.rooms.views.push_rules import SILENT
 from cairn.rooms.views.updates import MAIN_THREAD, Line, Receipt
 from cairn.runtime.backoff import Backoff
 from cairn.runtime.clock import monotonic_s
@@ -142,8 +144,42 @@ def catch_up_count(unread: Unread, tail: Tail, view: View, viewer: Viewer, known
 
     That is usually the excerpt which the reader is being sent.
     """
-    if unread.through < tail.cut_at and (unread.counts or _has_cut_lines(tail, unread.through)):
+    is_cut = unread.through < tail.cut_at and (
+        bool(unread.counts) or _has_cut_lines(tail, unread.through)
+    )
+    return _count_news(unread, tail, view, viewer, known) and (
+        not is_cut or _leave_out_compacted(unread, tail, viewer)
+    )
+
+
+def _leave_out_compacted(unread: Unread, tail: Tail, viewer: Viewer) -> bool:
+    """What is unread in a thread is its newest messages, so a cut only caps their number.
+
+    That holds while the same messages notify this reader as anyone. Harmless to repeat.
+    """
+    if (
+        tail.left_by_cut is None
+        or unread.unjudged
+        or not unread.is_tallied
+        or unread.totals()[1]
+        or OLDER_THREADS in unread.counts
+        or viewer.ignored
+        or not has_stock_rules(viewer, tail.room_id)
+    ):
         return False
+    most = Counter(tail.left_by_cut)
+    for line in tail.after(tail.cut_at).lines:
+        if isinstance(line, Line) and line.alert.level != SILENT:
+            most[line.alert.thread] += 1
+    unread.counts = {
+        thread: [min(notifications, most[thread]), 0, newest]
+        for thread, (notifications, _, newest) in unread.counts.items()
+        if most[thread]
+    }
+    return True
+
+
+def _count_news(unread: Unread, tail: Tail, view: View, viewer: Viewer, known: Excerpt) -> bool:
     if unread.through >= tail.position:
         return tail.is_followed
     is_same = known.follows <= unread.through < known.first

@@ -58,7 +58,8 @@ class Excerpt:
         self.singled_out: frozenset[str] | set[str] = _NOBODY
         """Users for whom that number is wrong, as they spoke, read or were mentioned."""
         self.is_eventful = False
-        """That number is not enough for anyone: there is a thread, a highlight or a redaction."""
+        """That number is not enough for anyone: there is a thread, a highlight, a redaction
+        or state that notifies."""
         self.past_gap: tuple[int, ...] = ()
         """The positions of a `limited` timeline's events, which must come with their bundles."""
         self.rendered: bytes | None = None
@@ -133,6 +134,7 @@ def _add_alerts(excerpt: Excerpt, events: list[Line]) -> None:
         if alert.level == HIGHLIGHT or alert.thread != MAIN_THREAD or line.redacts:
             excerpt.is_eventful = True
         elif alert.level == NOTIFY:
+            excerpt.is_eventful |= not alert.is_speech
             excerpt.notifying += 1
             excerpt.last_notifying = line.position
 

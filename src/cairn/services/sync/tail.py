@@ -77,6 +77,7 @@ class Tail:
         "cut_at",
         "held_from",
         "hole",
+        "left_by_cut",
         "lineage",
         "movers",
         "position",
@@ -100,6 +101,8 @@ class Tail:
         """Nothing has happened in the room after this position, as far as has been pushed."""
         self.cut_at = 0
         """The shard's position at the last cut, or soon after it."""
+        self.left_by_cut: dict[str, int] | None = None
+        """`Cut.left`, as of `cut_at`."""
         self.lineage = Lineage()
         self.hole: Span | None = None
         """What was missed while the feed was lost. Until it is filled, nobody reads."""
@@ -133,6 +136,7 @@ class Tail:
     def begin(self, start: Start) -> None:
         """Take a follower's first update."""
         self.card, self.lineage = start.card, start.lineage or self.lineage
+        self.left_by_cut = None
         self.cut_at = min(self.cut_at, start.position)  # The shard may have been rolled back.
         if start.cut != self._cut:  # It came while no feed could tell of it.
             self.cut_at, self._cut = start.position, start.cut
@@ -163,6 +167,7 @@ class Tail:
             self.card = msgspec.structs.replace(self.card, is_encrypted=True)
         if chunk.cut is not None:
             self.cut_at, self._cut = chunk.cut.position, chunk.cut.cut
+            self.left_by_cut = chunk.cut.left
         if chunk.movers or chunk.stale:
             self._note_marks(chunk)
         self.announce(has_events=bool(chunk.lines or chunk.devices or chunk.start))
