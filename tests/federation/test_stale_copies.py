@@ -6,6 +6,7 @@ from cairn.cluster.budget.reservations import held, is_crowded, most_for_one
 from cairn.cluster.shard.budget_classes import DAY_MS, OUTBOUND
 from cairn.federation.send.shard import absences
 from cairn.rooms.compaction import retention
+from cairn.rooms.compaction.operations import compact_room
 from cairn.rooms.outbox import undelivered
 from cairn.rooms.outbox.outbound_rows import DurableEdu
 from tests.federation.test_paths_through_a_cut import Scene
@@ -121,7 +122,7 @@ async def test_a_cut_in_a_crowded_share_reads_no_other_rooms_copies(tell, monkey
             return oldest_first(shard, room_id, *rest)
 
         monkeypatch.setattr(undelivered, "_oldest_first", noted)
-        scene.cut()
+        assert compact_room(shard, scene.room.room_id, 0).checkpoint
         assert is_crowded(shard, OUTBOUND) and read == {scene.room.room_id}
 
     await tell(story)
