@@ -9,6 +9,7 @@ from typing import Any, get_args
 
 import click
 
+from sim.matrix.signing import Json
 from sim.servers.authority import Authority
 from sim.servers.cairn import Cairn
 from sim.servers.homeserver import Homeserver
@@ -42,6 +43,7 @@ _DECORATORS = (
     click.option(
         "--roaming", is_flag=True, help="Members' requests go to any front, as by a proxy."
     ),
+    click.option("--one-port", is_flag=True, help="Members leave the ports for long-polls unused."),
     click.option("--straggle", default=0.0, help="Seconds that the busiest member stays away."),
     click.option(
         "--synapses",
@@ -91,6 +93,7 @@ _DECORATORS = (
     click.option("--program", type=_PATH, help="cairn: another build's `cairn` command."),
     click.option("--server-name", help="external: the target's name."),
     click.option("--addresses", help="external: its nodes' TLS ports, as host:port,host:port."),
+    click.option("--poll-addresses", help="external: the same nodes' TLS ports for long-polls."),
     click.option("--ca", type=_PATH, help="external: the directory made by `sim certificate`."),
     click.option("--hosts", default="127.0.0.1", help="external: all load machines, with commas."),
     click.option("--bind", default="127.0.0.1", help="external: the address to listen on."),
@@ -117,6 +120,7 @@ class Options:
     drain: float
     sync_pause: float
     roaming: bool
+    one_port: bool
     straggle: float
     round_trip: float
     synapses: float
@@ -137,6 +141,7 @@ class Options:
     program: Path | None
     server_name: str | None
     addresses: str | None
+    poll_addresses: str | None
     ca: Path | None
     hosts: str
     bind: str
@@ -177,7 +182,8 @@ class Options:
             else:
                 server = running.enter_context(launched(self._server, self.directory, self.cores))
                 names = tuple(f"127.0.0.1:{free_port()}" for _ in spec.census.all_servers)
-                site = Site(spread(server), names, server.authority.issue(), "127.0.0.1")
+                target = replace(spread(server), poll_urls=self._poll_urls(server))
+                site = Site(target, names, server.authority.issue(), "127.0.0.1")
                 site = replace(site, gateways=tuple(f"127.0.0.1:{free_port()}" for _ in cells))
             fleet = running.enter_context(Fleet(spec, site, cells, self.processes))
             click.echo(f"Setting up {spec.census}", err=True)
@@ -198,7 +204,17 @@ class Options:
         if not (self.server_name and self.addresses and self.ca and (self.ca / "ca.key").exists()):
             raise click.UsageError("an external target needs --server-name, --addresses and --ca")
         urls = tuple(f"https://{address}" for address in self.addresses.split(","))
-        return Target(self.server_name, urls, Authority(self.ca).certificate)
+        polls = self.poll_addresses.split(",") if self.poll_addresses else []
+        poll_urls = tuple(f"https://{address}" for address in polls)
+        return Target(self.server_name, urls, Authority(self.ca).certificate, poll_urls=poll_urls)
+
+    def poll_urls_in(self, status: Json) -> tuple[str, ...]:
+        """From `cairn status`. An earlier release has none."""
+        nodes = [] if self.one_port else status["nodes"]
+        return tuple(node["tls_poll_url"] for node in nodes if "tls_poll_url" in node)
+
+    def _poll_urls(self, server: Homeserver) -> tuple[str, ...]:
+        return self.poll_urls_in(server.status()) if isinstance(server, Cairn) else ()
 
     def _external_site(self, part: int) -> Site:
         target = self.external_target()

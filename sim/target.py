@@ -2,12 +2,12 @@
 
 import functools
 import ssl
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Self
 
 from sim.servers.homeserver import Homeserver
-from sim.wire.client import HttpClient, PooledClient
+from sim.wire.client import HttpClient, PooledClient, SplitClient
 
 
 @dataclass(frozen=True, slots=True)
@@ -17,6 +17,8 @@ class Target:
     server_name: str
     urls: tuple[str, ...]
     ca_certificate: Path
+    poll_urls: tuple[str, ...] = field(default=(), kw_only=True)
+    """The same nodes' ports for long-polls, if members are to use them, as through a proxy."""
 
     @classmethod
     def of(cls, server: Homeserver) -> Self:
@@ -26,8 +28,17 @@ class Target:
         """Connections for one party. Different values of `first` spread parties over the nodes."""
         return HttpClient(self.urls, trusting(self.ca_certificate), first)
 
+    def connect_device(self, first: int) -> HttpClient:
+        """For a member who is online."""
+        if not self.poll_urls:
+            return self.connect(first)
+        polls = HttpClient(self.poll_urls, trusting(self.ca_certificate), first)
+        return SplitClient(self.connect(first), polls)
+
     def connect_through_pool(self) -> HttpClient:
-        return PooledClient(self.urls, trusting(self.ca_certificate))
+        tls = trusting(self.ca_certificate)
+        pool = PooledClient(self.urls, tls)
+        return SplitClient(pool, PooledClient(self.poll_urls, tls)) if self.poll_urls else pool
 
 
 @functools.lru_cache(maxsize=16)

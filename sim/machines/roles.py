@@ -77,16 +77,22 @@ def _loading(plan: Plan, host: str, meeting: Meeting) -> Iterator[Callable[[Stag
     if host == plan.hosts[0]:
         cluster.wait_until_ready(plan)
         cluster.preload(plan)
-    meeting.exchange()
+    polls = meeting.exchange(answer=lambda _: _poll_addresses(plan)).decode()
     options = replace(
         plan.options,
         target="external",
         server_name=plan.server_name,
         addresses=",".join(f"{server}:{FEDERATION_PORT}" for server in plan.servers),
+        poll_addresses=polls,
         ca=plan.kit / "ca",
     )
     with options.prepare(plan.hosts.index(host)) as (fleet, _):
         yield lambda stage: _Result(host, tally=_offer(fleet, stage, options.drain))
+
+
+def _poll_addresses(plan: Plan) -> bytes:
+    urls = plan.options.poll_urls_in(cluster.status(plan))
+    return ",".join(url.removeprefix("https://") for url in urls).encode()
 
 
 def _offer(fleet: Fleet, stage: Stage, drain_seconds: float) -> Tally:

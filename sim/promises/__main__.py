@@ -63,6 +63,7 @@ def cli() -> None:
 @_load_options
 @click.option("--out", type=_PATH, required=True, help="A new directory for the record and logs.")
 @click.option("--nodes", type=click.IntRange(min=3), default=5)
+@click.option("--fronts", type=click.IntRange(min=1), default=1, help="Of each. 3 have roles.")
 @click.option("--engine", default="rocksdb")
 @click.option("--fault", "faults", type=click.Choice(SCHEDULE_NAMES), metavar="NAME", multiple=True)
 @click.option("--draw", type=click.IntRange(min=0), default=3, help="Without --fault.")
@@ -75,6 +76,7 @@ def cli() -> None:
 def local(
     out: Path,
     nodes: int,
+    fronts: int,
     engine: str,
     faults: tuple[str, ...],
     draw: int,
@@ -98,6 +100,7 @@ def local(
         schedule,
         nodes,
         engine,
+        settings={"processes.fronts": str(fronts)},
         program=program,
         seconds=seconds,
         has_hosts=hosts,

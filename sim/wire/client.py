@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import re
 import ssl
 import time
 from collections.abc import Sequence
@@ -17,6 +18,8 @@ _MAX_IDLE_SECONDS = 120.0
 """As in Synapse and Cairn. A request on an older connection could cross the server's close."""
 _CONNECT_TIMEOUT_SECONDS = 10.0
 _POOLS = 96
+_POLL = re.compile(r"/_matrix/client/(v3|r0|unstable/[^/]+)/(sync|rooms/[^/]+/messages)(\?|$)")
+"""What the example proxies in deploy/ send to the port for long-polls."""
 
 
 class RefusedError(Exception):
@@ -199,3 +202,25 @@ class PooledClient(HttpClient):
     def close(self) -> None:
         for pool in self._pools:
             pool.close()
+
+
+class SplitClient(HttpClient):
+    """Sends syncs, and the pages that fill their gaps, over connections of their own."""
+
+    def __init__(self, usual: HttpClient, polls: HttpClient) -> None:
+        self._usual, self._polls = usual, polls
+
+    async def request(
+        self,
+        method: str,
+        path: str,
+        body: bytes = b"",
+        authorization: str | None = None,
+        timeout_seconds: float = 60.0,
+    ) -> Response:
+        client = self._polls if _POLL.match(path) else self._usual
+        return await client.request(method, path, body, authorization, timeout_seconds)
+
+    def close(self) -> None:
+        self._usual.close()
+        self._polls.close()

@@ -111,7 +111,7 @@ class Population:
         shared = self._shared_http[member % len(self._shared_http)]
         name, devices = self._localpart(member), self._spec.census.devices_of(member)
         for order, device in enumerate(devices):
-            own = self._proxy or target.connect(place + order)
+            own = self._proxy or target.connect_device(place + order)
             client = Client(target, own if is_online(member) else shared)
             if order:
                 await client.login(name, _PASSWORD)

@@ -27,8 +27,9 @@ def site(name, changes):
     return text
 
 
-def nginx(root, port, upstream):
+def nginx(root, port, upstream, polls):
     changes = {
+        "127.0.0.1:7476": polls,
         "127.0.0.1:8008": f"127.0.0.1:{upstream}",
         "listen 443 ssl http2": f"listen 127.0.0.1:{port}",
         "listen [::]:443": "#",
@@ -42,8 +43,9 @@ def nginx(root, port, upstream):
     return ["-e", "stderr", "-c", root / "site"]
 
 
-def caddy(root, port, upstream):
+def caddy(root, port, upstream, polls):
     changes = {
+        "127.0.0.1:7476": polls,
         "127.0.0.1:8008": f"127.0.0.1:{upstream}",
         "\n{\n": "\n{\nadmin off\nauto_https off\n",
         "\nexample.org {": f"\nhttp://127.0.0.1:{port} {{\nbind 127.0.0.1",
@@ -67,10 +69,11 @@ def proxy_for(request, tmp_path):
             link.request("GET", path, headers=headers)
             return link.getresponse().status
 
-    def start(upstream):
+    def start(upstream, polls=None):
         program = shutil.which(request.param.__name__, path=PROGRAMS)
         need(program, "scripts/install-proxies")
-        command = [program, *request.param(tmp_path, port, upstream)]
+        polls = polls or f"127.0.0.1:{free_port()}"
+        command = [program, *request.param(tmp_path, port, upstream, polls)]
         with (tmp_path / "output.log").open("w") as log:
             processes.append(subprocess.Popen(command, stderr=log, env={"HOME": str(tmp_path)}))
         need(until(lambda: listens(port)), (tmp_path / "output.log").read_text())
@@ -91,6 +94,17 @@ def test_it_refuses_all_but_the_public_paths(cairn, proxy_for):
     for disguise in "_matrix/b", "ready":
         # Without a token, the node itself would say 401.
         assert ask("/_synapse/admin/v2/users/" + q("@a/" + "../" * 5 + disguise)) == 404
+
+
+def test_it_sends_polls_to_their_port(cairn, proxy_for):
+    ask = proxy_for(free_port(), cairn.status()["nodes"][0]["poll_url"].removeprefix("http://"))
+    paths = "sync?timeout=1", "rooms/!a:b/messages?dir=b", "account/whoami"
+    assert [ask(f"/_matrix/client/v3/{path}") for path in paths] == [401, 401, 502]
+
+
+def test_it_sends_polls_to_the_usual_port_if_theirs_is_closed(cairn, proxy_for):
+    ask = proxy_for(cairn.port)
+    assert [ask("/_matrix/client/v3/sync") for _ in range(3)] == [401] * 3
 
 
 def test_it_passes_on_synapses_pages_for_members(proxy_for):

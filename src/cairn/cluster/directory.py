@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 import msgspec
 
+from cairn.cluster import front_roles
 from cairn.cluster.levels import FIRST_FORMAT_WITH_LEVELS, FIRST_LEVEL, parse_level
 from cairn.runtime.retrying import persist
 from cairn.storage.engine import Row, prefix_end
@@ -256,6 +257,11 @@ class View(msgspec.Struct, frozen=True):
         able = [front for front in self.fronts() if front not in shut_in] or self.fronts()
         spared = {*self.drained, *self.starved_nodes(), *self.crowded_nodes()}
         return [front for front in able if front.partition("/")[0] not in spared] or able
+
+    def fronts_for(self, role: front_roles.Role) -> list[str]:
+        """The outward fronts that share that work."""
+        fronts, has_roles = self.outward_fronts(), self.level >= front_roles.FROM_LEVEL
+        return front_roles.fronts_with(role, fronts) if has_roles else fronts
 
     def is_settled(self) -> bool:
         """Whether every shard is being served by the worker that is going to keep it."""

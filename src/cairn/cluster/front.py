@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from cairn.cluster.client import Cluster
+from cairn.cluster.front_roles import Role
 from cairn.cluster.settings import Settings
 from cairn.cluster.subscriptions.feeds import Feeds
 from cairn.protocol.identifiers import server_of
@@ -52,8 +53,9 @@ class Front:
         self.cluster = cluster
         self.feeds = Feeds(cluster)
         self.tasks = _FrontTasks()
+        self.role = Role.ALL
         self._services: dict[Callable[[Front], Any], Any] = {}
-        self._fronts_in, self._fronts = cluster.view, cluster.view.outward_fronts()
+        self._fronts_in, self._fronts = cluster.view, cluster.view.fronts_for(Role.WRITES)
 
     def service(self, factory: Callable[["Front"], T]) -> T:
         """This front's one instance of a class whose constructor takes the front."""
@@ -77,14 +79,14 @@ class Front:
         self.feeds.tasks.cancel()
 
     def is_in_charge(self, duty: int | None = None) -> bool:
-        """Numbered duties go round the fronts that reach other servers, and the rest to the first.
+        """Numbered duties go round the outward fronts for writes, and the rest to the first.
 
         While views differ, two may claim one.
         """
         if duty is None:
             return self.cluster.view.fronts()[:1] == [self.name]
         if self._fronts_in is not (view := self.cluster.view):
-            self._fronts_in, self._fronts = view, view.outward_fronts()
+            self._fronts_in, self._fronts = view, view.fronts_for(Role.WRITES)
         fronts = self._fronts
         return bool(fronts) and fronts[duty % len(fronts)] == self.name
 

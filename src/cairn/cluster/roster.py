@@ -6,6 +6,7 @@ ROSTER_KEY = b"n/roster"
 MAX_STORAGE_NODES = 31
 
 _LOG_CLIENT, _LOG_PEER, _LEDGER, _LOG_SPARE, _FIRST_WORKER = 1, 2, 8, 9, 10
+_POLLS, _TLS_POLLS = 76, 77
 
 
 class NodeEntry(msgspec.Struct, frozen=True):
@@ -24,6 +25,11 @@ class NodeEntry(msgspec.Struct, frozen=True):
     @property
     def role(self) -> str:
         return "leaving" if self.is_leaving else "storage" if self.is_storage else "front"
+
+    @property
+    def poll_ports(self) -> tuple[int, int]:
+        """For long-polls, without TLS and with it. They serve all that the public ports do."""
+        return self.internal_port + _POLLS, self.internal_port + _TLS_POLLS
 
     def address(self, offset: int = 0) -> str:
         """Without an offset, where the supervisor answers."""

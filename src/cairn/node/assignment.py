@@ -14,6 +14,7 @@ import uvloop
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home, SetupError
+from cairn.cluster.front_roles import Role
 from cairn.cluster.settings import Settings
 from cairn.node.features import load_features
 from cairn.node.process_logs import start_logging
@@ -39,6 +40,7 @@ class Assignment(msgspec.Struct, frozen=True):
     """Those of the node's shard workers that always run."""
     spare_sockets: list[str]
     index: int
+    role: Role = Role.ALL
     plain_listeners: list[int] = []
     tls_listeners: list[int] = []
     tls_files: list[str] = []

@@ -15,6 +15,7 @@ from cairn.api.synapse_proxy import SynapseProxy
 from cairn.cluster.client import Cluster
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.front import Front
+from cairn.cluster.front_roles import Role
 from cairn.cluster.ownership.viewing import POLL_INTERVAL_S, ViewFollower
 from cairn.cluster.scratch import Scratch
 from cairn.cluster.settings import Settings
@@ -40,7 +41,7 @@ from cairn.node.garbage import collect_garbage
 from cairn.node.ports import bind_address
 from cairn.node.settings import ProcessSettings, TlsSettings
 from cairn.runtime.errors import Unavailable
-from cairn.runtime.priority import give_way_to_shards
+from cairn.runtime.priority import NICENESS, POLLS_NICENESS, SENDING_NICENESS, give_way_to_shards
 from cairn.runtime.tasks import Tasks
 from cairn.runtime.ticks import Ticks
 from cairn.services.budget.declaring import declare_before_pairing
@@ -56,10 +57,12 @@ from cairn.services.sync.homes import (
 
 FIRST_VIEW_RETRY_S = 0.05
 DRAIN_PATIENCE_S, STOP_PATIENCE_S = 5.0, 0.5
+_NICENESS = {Role.ALL: NICENESS, Role.POLLS: POLLS_NICENESS, Role.SENDING: SENDING_NICENESS}
 
 
 async def serve(assignment: Assignment) -> None:
-    give_way_to_shards()
+    if niceness := _NICENESS.get(role := assignment.role):
+        give_way_to_shards(niceness)
     access = assignment.access()
     usher = Usher(access, partial(bind_address, access.charter), partial(find_backlog, access))
     await usher.open()
@@ -75,6 +78,7 @@ async def serve(assignment: Assignment) -> None:
     with contextlib.suppress(FileNotFoundError):
         access.home.read_key()
     front = Front(name, charter.server_name, access.home.key_file, settings, cluster)
+    front.role = role
     front.service(Site).access = access
     front.service(Scratch)  # Clears what an earlier run left.
     synapse = SynapseProxy(access, name)
@@ -96,8 +100,10 @@ async def serve(assignment: Assignment) -> None:
     usher.attend(front)
     tasks.spawn(synapse.attend(usher, settles=assignment.index == 0))
     certificate, key = map(Path, assignment.tls_files)
-    digest = hashlib.sha256(certificate.read_bytes()).digest()
-    overflow = Overflow(server, digest, access.dialer, lambda: front.service(Homes).others())
+    # Fronts share connections only if their digests are equal, so writes stay with their kind.
+    kind = b"" if Role.WRITES in role else str(role).encode()
+    digest = hashlib.sha256(certificate.read_bytes() + kind).digest()
+    overflow = Overflow(server, digest, access.dialer, lambda: front.service(Homes).alike())
     front.service(Uplink).other_nodes = lambda: front.service(Homes).on_other_nodes()
     draining = DrainingFront(front, access, server, overflow)
     host = Host(front, lambda: usher.stage is Stage.SERVING and draining.takes_guest())

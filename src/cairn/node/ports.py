@@ -16,7 +16,7 @@ _OWN_PORT, _OWN_FEDERATION_PORT = 3, 4
 
 
 class Lane(NamedTuple):
-    """A listening socket for each of the two public ports."""
+    """A listening socket for each of a pair of ports."""
 
     plain: socket.socket
     tls: socket.socket

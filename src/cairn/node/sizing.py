@@ -7,6 +7,7 @@ from humanfriendly import format_size
 
 from cairn.cluster.deployment.allowances import allowances
 from cairn.cluster.deployment.home import Charter
+from cairn.cluster.front_roles import FEWEST_FRONTS
 from cairn.cluster.roster import NodeEntry
 from cairn.node.settings import ProcessSettings
 from cairn.runtime.cores import usable_cores
@@ -19,6 +20,7 @@ Each worker costs its own commits and links, so beyond this a node gets one for 
 STANDING_SHARD_WORKERS = 12
 """About so many in a cluster always run. The rest are spares, which load starts."""
 MIN_ENGINE_ALLOWANCE_BYTES = 16 << 20
+CORES_FOR_ROLES = 4
 WORKER_MEMORY_BYTES, NODE_MEMORY_BYTES = 750_000_000, 400_000_000
 """A worker with every memory class at its least, and the node's supervisor and log."""
 
@@ -68,6 +70,9 @@ def worker_counts(charter: Charter, node: NodeEntry, settings: ProcessSettings) 
         )
     # A storage node keeps a third of its cores for shards, with their ledger and vault.
     spare = cores - max(shard_workers, math.ceil(cores / 3) if shard_workers else 0)
+    # Fronts with roles need no core each, as all but one give way.
+    if cores >= CORES_FOR_ROLES and affordable >= shard_workers + FEWEST_FRONTS:
+        spare = max(spare, FEWEST_FRONTS)
     fronts = settings.fronts or min(max(1, spare), MAX_DEFAULT_FRONTS)
     standing = shard_workers
     if shard_workers and not settings.shard_workers:

@@ -27,6 +27,7 @@ from cairn.cluster.directory import (
     decode,
     encode,
 )
+from cairn.cluster.front_roles import Role, numbers_with
 from cairn.cluster.levels import NEWEST_LEVEL, encode_level, parse_level
 from cairn.cluster.ownership.links import ROUND_S, LinkWatch, compare_reach, echo, is_link_slow
 from cairn.cluster.roster import ROSTER_KEY, Roster
@@ -99,8 +100,8 @@ class Supervisor:
         log = NodeLog(name, directory.process_logs, allowances(self._access.charter).process_logs)
         start_logging("supervisor", settings.of(ProcessSettings).log_level, log.write)
         counts = worker_counts(self._access.charter, self._entry, settings.of(ProcessSettings))
-        own_lanes = self._open_lanes(settings.of(HttpSettings), counts.fronts)
-        ports = [own_lanes, loan.lanes] if loan and loan.lanes else [own_lanes]
+        ports = self._open_lanes(settings.of(HttpSettings), counts.fronts)
+        ports += [(Role.WRITES, loan.lanes)] if loan and loan.lanes else []
         self._workers = Workers(self._access, directory, settings, counts, ports, log.take_line)
         self._scrubber: Scrubber | None = None
         self._files: FragmentFiles | None = None
@@ -246,12 +247,16 @@ class Supervisor:
         nodes = self._access.charter.roster.storage()
         return {node.name: node.address() for node in nodes if node.name != self._entry.name}
 
-    def _open_lanes(self, http: HttpSettings, count: int) -> list[Lane]:
+    def _open_lanes(self, http: HttpSettings, fronts: int) -> list[tuple[Role, list[Lane]]]:
         node, plain_host, tls_host = self._entry, http.plain_host, http.tls_host
         if is_loopback(node.host):
             plain_host = tls_host = node.host
         take = open_lanes if len(self._access.charter.roster.nodes) == 1 else reserve_lanes
-        return take((plain_host, node.port), (tls_host, node.federation_port), count)
+        ports = {Role.WRITES: (node.port, node.federation_port), Role.POLLS: node.poll_ports}
+        return [
+            (role, take((plain_host, plain), (tls_host, tls), len(numbers_with(role, fronts))))
+            for role, (plain, tls) in ports.items()
+        ]
 
     async def _open_ports(self) -> None:
         access = self._access

@@ -14,6 +14,7 @@ import msgspec
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.certificates import self_signed
 from cairn.cluster.deployment.home import write_whole
+from cairn.cluster.front_roles import Role, numbers_with, role_of
 from cairn.cluster.ownership.spare_workers import SpareWorkers
 from cairn.cluster.ownership.viewing import current_view
 from cairn.cluster.settings import Settings
@@ -49,7 +50,7 @@ class Workers:
         directory: NodeDirectory,
         settings: Settings,
         counts: WorkerCounts,
-        ports: Sequence[Sequence[Lane]],
+        ports: Sequence[tuple[Role, Sequence[Lane]]],
         on_line: Callable[[str, bytes], None],
     ) -> None:
         self._settings = settings.of(ProcessSettings)
@@ -95,7 +96,7 @@ class Workers:
 
     async def stop(self, *, is_gentle: bool, has_drained: bool) -> None:
         """Fronts go first, since their open requests may need this node's shards."""
-        for lane in itertools.chain(*self._ports):
+        for lane in itertools.chain(*(lanes for _, lanes in self._ports)):
             lane.plain.close()
             lane.tls.close()
         request = DRAIN_SIGNAL if is_gentle else STOP_SIGNAL
@@ -137,10 +138,14 @@ class Workers:
             shutil.rmtree(self._directory.engines / str(index), ignore_errors=True)
 
     def _front(self, index: int, count: int) -> Child:
-        lanes = [lane for port in self._ports for lane in share_of(port, index, count)]
+        lanes: list[Lane] = []
+        for role, port in self._ports:
+            if index in (takers := numbers_with(role, count)):
+                lanes += share_of(port, takers.index(index), len(takers))
         return self._child(
             "front",
             index,
+            role=role_of(index, count),
             plain_listeners=[lane.plain.fileno() for lane in lanes],
             tls_listeners=[lane.tls.fileno() for lane in lanes],
             tls_files=self._tls_files,

@@ -21,7 +21,7 @@ from cairn.runtime.priority import give_way_to_shards
 
 T = TypeVar("T")
 
-_MAIN = f"import sys; sys.path[:] = sys.argv[2:]; from {__name__} import serve; serve(%d, %r)"
+_MAIN = f"import sys; sys.path[:] = sys.argv[2:]; from {__name__} import serve; serve(%d)"
 _Reply = tuple[object, Exception | None]
 
 
@@ -32,11 +32,9 @@ class OutOfTime(Exception):
 class ChildPool:
     """Each child starts when work first finds the others busy."""
 
-    def __init__(
-        self, name: str, children: int = 1, niceness: int = 0, gives_way: bool = True
-    ) -> None:
+    def __init__(self, name: str, children: int = 1, niceness: int = 0) -> None:
         self._threads = ThreadPoolExecutor(children, name)
-        self._name, self._main = name, _MAIN % (niceness, gives_way)
+        self._name, self._main = name, _MAIN % niceness
         self._idle: LifoQueue[subprocess.Popen[bytes] | None] = LifoQueue()
         for _ in range(children):
             self._idle.put(None)
@@ -80,9 +78,8 @@ def _ask(child: subprocess.Popen[bytes], work: Callable[[], object], limit_s: fl
         raise Unavailable("A child process ended") from failure
 
 
-def serve(niceness: int, gives_way: bool) -> None:
-    if gives_way:
-        give_way_to_shards()
+def serve(niceness: int) -> None:
+    give_way_to_shards()
     os.nice(niceness)
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)

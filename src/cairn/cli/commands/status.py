@@ -211,6 +211,7 @@ def _node(home: Home, health: Health, node: NodeEntry) -> dict[str, Any]:
     is_left_here = not report and directory.path.exists()
     disk = measure_parts(directory.path) if is_left_here else health.disk_of(node.name)
     host = node.address().rpartition(":")[0]
+    plain_host = host if is_loopback(host) else "127.0.0.1"
     return {
         "name": node.name,
         "up": report is not None,
@@ -223,8 +224,10 @@ def _node(home: Home, health: Health, node: NodeEntry) -> dict[str, Any]:
         "host": node.host,
         "port": node.port,
         "federation_port": node.federation_port,
-        "client_url": f"http://{host if is_loopback(host) else '127.0.0.1'}:{node.port}",
+        "client_url": f"http://{plain_host}:{node.port}",
         "federation_url": f"https://{host}:{node.federation_port}",
+        "poll_url": f"http://{plain_host}:{node.poll_ports[0]}",
+        "tls_poll_url": f"https://{host}:{node.poll_ports[1]}",
         "log": report.log_state if report else "down",
         "shards": health.shards_on(node.name),
         "disk_bytes": sum(disk.values()),

@@ -15,6 +15,7 @@ from cairn.cli import options
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.health import examine
 from cairn.cluster.deployment.home import Charter, Home, SetupError, explaining_a_full_disk
+from cairn.cluster.front_roles import Role, numbers_with
 from cairn.cluster.roster import MAX_STORAGE_NODES
 from cairn.cluster.settings import Settings
 from cairn.node.directories import NodeDirectory, RunDirectory
@@ -87,7 +88,7 @@ def command(
     if charter.has_etcd:
         _check_etcd(home, charter)
     counts = worker_counts(charter, charter.roster.nodes[0], settings.of(ProcessSettings))
-    lanes = open_lanes(*ports, counts.fronts)
+    lanes = open_lanes(*ports, len(numbers_with(Role.WRITES, counts.fronts)))
     with explaining_a_full_disk(home.path):
         RunDirectory(home.path).claim()
     welcome = _welcome(charter, directory, f"{http.plain_host}:{port}", federation_port)

@@ -10,6 +10,8 @@ from math import ceil, sqrt
 
 from xxhash import xxh3_64_intdigest
 
+from cairn.cluster.front_roles import Role, number_of, role_of
+
 LANES = 256
 MOST_SENDERS = 16
 """Each signs every event that it sends, and is pushed to by every shard."""
@@ -29,7 +31,7 @@ def fewest_senders(fronts: int) -> int:
 def share_lanes(
     fronts: Sequence[str], most_senders: int, nodes: Iterable[str] = ()
 ) -> dict[str, int]:
-    """Each sender's equal share of lanes. Up to half of each node's fronts have a seat and send.
+    """Each sender's equal share of lanes. Only fronts with a seat send.
 
     Lanes are first dealt as if all of the cluster's `nodes` were sending, and those of empty seats
     then go to the rest. So no loss takes a seat's own lanes from it, a node that returns gets the
@@ -43,11 +45,11 @@ def share_lanes(
     front_at = {
         f"{node}/{place}": (front, names[-1 - place])
         for node, names in on_node.items()
-        for place, front in enumerate(names[: ceil(len(names) / 2)])
+        for place, front in enumerate(names[: _seats_among(names)])
     }
     if not front_at:
         return {}
-    places = range(ceil(max(map(len, on_node.values())) / 2))
+    places = range(max(map(_seats_among, on_node.values())))
     by_number = sorted(on_node, key=lambda node: (len(node), node))
     seats = [f"{node}/{place}" for place in places for node in by_number]
     holders = [""] * LANES
@@ -63,6 +65,12 @@ def share_lanes(
         front = spare if seat in relieved and seat != dealt[lane] else sender
         shares[front] = shares.get(front, 0) | 1 << lane
     return shares
+
+
+def _seats_among(fronts: list[str]) -> int:
+    """Of one node. Where they also serve clients, half are left to that."""
+    only_send = all(role_of(number_of(front)) is Role.SENDING for front in fronts)
+    return len(fronts) if only_send else ceil(len(fronts) / 2)
 
 
 def _even_out(holders: list[str], seats: list[str]) -> None:

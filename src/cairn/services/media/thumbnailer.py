@@ -23,7 +23,7 @@ SHORT_TRY_S, LEAST_LONG_TRY_S = 1.0, 20.0
 LEAST_PIXELS_PER_S = 1_600_000
 SLOW = MemoryClass("slow pictures", MIB)
 
-_CHILDREN = ChildPool("thumbnailer", THUMBNAILERS, gives_way=False)
+_CHILDREN = ChildPool("thumbnailer", THUMBNAILERS)
 
 Opener = Callable[[], Awaitable[AsyncIterator[bytes]]]
 

@@ -4,16 +4,21 @@ Behind a proxy each request may reach another front. Every front would then come
 room, and build every session. So a token names the front that issued it, and others pass the next
 request there. This only saves work: any front can answer, and does if the named one does not.
 
+A front for writes holds no sessions while its node has a front for polls. It passes on every sync.
+
 The pages that fill a sync's gaps go the same way, since only that front has them at hand.
 """
 
 import asyncio
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import replace
 
+from xxhash import xxh32_intdigest
+
 from cairn.cluster.front import Front
+from cairn.cluster.front_roles import Role, fronts_with, number_of, role_of
 from cairn.cluster.roster import NodeEntry
 from cairn.cluster.site import Site
 from cairn.net.rpc.connection import pack
@@ -30,8 +35,8 @@ from cairn.services.sync.reply import next_batch_in
 from cairn.services.sync.sessions import SyncRequest, Syncs, mark_of
 from cairn.services.sync_tokens import ISSUER, PREFIX, parse_token
 
-LAST_PORT, MAX_HOSTS = 99, 26
-"""A node's fronts listen downwards from its last internal port, above the shard workers'."""
+LAST_PORT, MAX_HOSTS = 99, 22
+"""A node's fronts listen downwards from its last internal port, above those for long-polls."""
 SETTLED_AFTER = 2
 """A device that comes here this often in a row is not roaming, and gets a session here."""
 IN_A_ROW_S = 10.0
@@ -98,6 +103,13 @@ async def pass_on(dialer: Dialer, address: str, request: SyncRequest) -> bytes:
         raise
 
 
+def _with_time_left(request: SyncRequest, began: float) -> SyncRequest:
+    """A long-poll stays one, as a sync without a timeout costs more."""
+    if not request.timeout_s:
+        return request
+    return replace(request, timeout_s=max(request.timeout_s - (monotonic_s() - began), 0.001))
+
+
 class Homes:
     """The front that the request has reached."""
 
@@ -106,28 +118,40 @@ class Homes:
         self._syncs = front.service(Syncs)
         self._addresses: dict[int, str] = {}
         """Of the other live fronts, by their marks."""
+        self._alike: list[str] = []
+        self._pollers: list[str] = []
+        """The addresses of this node's fronts for polls, if this is one for writes."""
         self._guests: Cache[tuple[str, str], tuple[int, float, int]] = Cache(GUESTS)
         """The hash of the last token passed on to a device, when, and how many in a row."""
         self._refresh()
         front.tasks.repeat(self._follow_view, REFRESH_INTERVAL_S)
 
     async def sync(self, request: SyncRequest) -> bytes:
-        if request.since is None or self._syncs.continues(request):
+        if not self._pollers and (request.since is None or self._syncs.continues(request)):
             return await self._syncs.sync(request)
-        address = self._issuer_of(request.since)
+        issuer = self._issuer_of(request.since) if request.since else None
         device, began = (request.user_id, request.device_id), monotonic_s()
-        last_token, replied_at, streak = self._guests.get(device, (0, 0.0, 0))
-        if last_token != hash(request.since) or began > replied_at + IN_A_ROW_S:
-            streak = 0
-        if address and streak < SETTLED_AFTER and chance.random() > ADOPTED_SHARE:
+        dialer, poller = self._front.cluster.dialer, self._poller_for(device, issuer)
+        if issuer and issuer != poller:
+            last_token, replied_at, streak = self._guests.get(device, (0, 0.0, 0))
+            if last_token != hash(request.since) or began > replied_at + IN_A_ROW_S:
+                streak = 0
+            if streak < SETTLED_AFTER and chance.random() > ADOPTED_SHARE:
+                with suppress(Unavailable):
+                    reply = await pass_on(dialer, issuer, request)
+                    self._guests[device] = (hash(next_batch_in(reply)), monotonic_s(), streak + 1)
+                    return reply
+        if poller:
             with suppress(Unavailable):
-                reply = await pass_on(self._front.cluster.dialer, address, request)
-                self._guests[device] = (hash(next_batch_in(reply)), monotonic_s(), streak + 1)
-                return reply
-            if request.timeout_s:
-                left_s = request.timeout_s - (monotonic_s() - began)
-                request = replace(request, timeout_s=max(left_s, 0.001))
-        return await self._syncs.sync(request)
+                return await pass_on(dialer, poller, _with_time_left(request, began))
+        return await self._syncs.sync(_with_time_left(request, began))
+
+    def _poller_for(self, device: tuple[str, str], issuer: str | None) -> str | None:
+        """Where on this node its session belongs, if not here."""
+        if issuer in (pollers := self._pollers):
+            return issuer
+        number = xxh32_intdigest("".join(device).encode())
+        return pollers[number % len(pollers)] if pollers else None
 
     def dismiss(self, request: SyncRequest) -> None:
         """Have it answered now, at whichever front it waits."""
@@ -137,8 +161,10 @@ class Homes:
         )
         self._syncs.dismiss(*device)
         with suppress(MatrixError):  # The request itself reports a bad token.
-            if request.since and (home := connections.get(self._issuer_of(request.since) or "")):
-                home.notify(dismiss_here.name, pack(device))
+            issuer = self._issuer_of(request.since) if request.since else None
+            for address in {issuer, self._poller_for(device, issuer)}:
+                if home := connections.get(address or ""):
+                    home.notify(dismiss_here.name, pack(device))
 
     async def page(self, request: PageRequest) -> bytes:
         """A page of `/messages`."""
@@ -155,16 +181,14 @@ class Homes:
         streams = parse_token(token, self._front.cluster.shard_count).streams
         return self._addresses.get(streams.get(ISSUER, 0))
 
-    def others(self) -> list[str]:
-        """The addresses of the other live fronts. A connection to one ends when it is no more."""
-        return list(self._addresses.values())
+    def alike(self) -> list[str]:
+        """The addresses of other live fronts for the same ports. A link ends with its front."""
+        return self._alike
 
     def on_other_nodes(self) -> list[str]:
         """The addresses of the live fronts there."""
-        view, addresses = self._front.cluster.view, self._addresses
-        node = self._front.name.partition("/")[0]
-        marks = (mark_of(name) for name in view.fronts() if name.partition("/")[0] != node)
-        return [addresses[mark] for mark in marks if mark in addresses]
+        fronts, node = self._front.cluster.view.fronts(), self._front.name.partition("/")[0]
+        return self._addresses_of(name for name in fronts if name.partition("/")[0] != node)
 
     async def _follow_view(self) -> None:
         """A front that has lost the cluster may still answer pings, but it has no news to give."""
@@ -176,8 +200,21 @@ class Homes:
     def _refresh(self) -> None:
         roster, self._addresses = self._front.service(Site).access.charter.roster, {}
         nodes = {node.name: node for node in roster.nodes}
-        for name in self._front.cluster.view.fronts():
-            node, _, index = name.rpartition("/front")
-            is_other = name != self._front.name and node in nodes
-            if is_other and (address := host_address(nodes[node], int(index))):
+        front, fronts = self._front, self._front.cluster.view.fronts()
+        for name in fronts:
+            node = name.partition("/")[0]
+            is_other = name != front.name and node in nodes
+            if is_other and (address := host_address(nodes[node], number_of(name))):
                 self._addresses[mark_of(name)] = address
+        role = Role.WRITES if front.role is Role.ALL else front.role
+        self._alike = self._addresses_of(fronts_with(role, fronts))
+        if front.role is Role.WRITES:
+            here = front.name.partition("/")[0] + "/"
+            self._pollers = self._addresses_of(
+                name
+                for name in fronts
+                if name.startswith(here) and role_of(number_of(name)) is Role.POLLS
+            )
+
+    def _addresses_of(self, fronts: Iterable[str]) -> list[str]:
+        return [self._addresses[mark] for mark in map(mark_of, fronts) if mark in self._addresses]

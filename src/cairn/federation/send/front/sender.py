@@ -16,6 +16,7 @@ from msgspec import Raw
 
 from cairn.cluster.client import Moved
 from cairn.cluster.front import Front, standing
+from cairn.cluster.front_roles import Role
 from cairn.federation.outside import remote, web
 from cairn.federation.send.front.backlogs import Backlog
 from cairn.federation.send.front.blame import OwnFaults
@@ -103,7 +104,7 @@ class Sender:
     def _on_view(self) -> None:
         self.faults.note_in_touch()
         view = self._front.cluster.view
-        if view.outward_fronts() != self._fronts or view.known_nodes() != self._nodes:
+        if view.fronts_for(Role.SENDING) != self._fronts or view.known_nodes() != self._nodes:
             self._lanes_may_change.set()
 
     def _on_push(self, connection: Connection, number: int, body: Raw) -> None:
@@ -121,7 +122,7 @@ class Sender:
         try:
             while True:
                 self._lanes_may_change.clear()
-                fronts = self._fronts = front.cluster.view.outward_fronts()
+                fronts = self._fronts = front.cluster.view.fronts_for(Role.SENDING)
                 self._nodes = front.cluster.view.known_nodes()
                 shares = share_lanes(fronts, self._count.among(len(fronts)), self._nodes)
                 if (share := shares.get(front.name, 0)) != mask:
