@@ -2,6 +2,8 @@
 
 Addresses take turns, and so do the senders at one address, which may be a proxy or an office.
 Whoever's requests have taken more time than a turn is worth sits turns out (deficit round robin).
+That debt also shrinks with the clock. A server has one transaction in flight, which grows while it
+waits. If only turns paid for it, each wait in a crowd would make the next one longer.
 A sender is named by its credentials before they are checked. False ones only divide the time of
 their own address.
 """
@@ -19,6 +21,8 @@ from cairn.runtime.memory import MIB, MemoryClass
 T = TypeVar("T")
 
 QUANTUM_S = 0.001
+FREE_SHARE = 0.25
+"""Of the process's time. Whoever takes less has no debt by the time that they come again."""
 LONGEST_REST_S = 1.0
 """Nobody sits out for longer, or one costly request in a crowd would starve its sender."""
 _ORIGIN = re.compile(rb'origin="?([^",]*)')
@@ -27,7 +31,7 @@ _ORIGIN = re.compile(rb'origin="?([^",]*)')
 class _Account(Meter):
     """`used_s` is the time that its turns have not yet paid for."""
 
-    served_at = 0.0
+    served_at = paid_at = 0.0
 
 
 _accounts: "FixedCache[Hashable, _Account]" = fixed_cache(MemoryClass("time owed", 4 * MIB), 400)
@@ -82,7 +86,8 @@ def _pop_next(waiting: OrderedDict[_Account, T], now_s: float) -> tuple[_Account
     while True:
         account, line = waiting.popitem(last=False)
         is_excused = not waiting or now_s - account.served_at > LONGEST_REST_S
-        account.used_s = 0.0 if is_excused else max(0.0, account.used_s - QUANTUM_S)
+        paid_s, account.paid_at = QUANTUM_S + FREE_SHARE * (now_s - account.paid_at), now_s
+        account.used_s = 0.0 if is_excused else max(0.0, account.used_s - paid_s)
         if not account.used_s:
             account.served_at = now_s
             return account, line
