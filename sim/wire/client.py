@@ -13,6 +13,8 @@ from urllib.parse import urlsplit
 import httptools
 import orjson
 
+from sim.wire.tls import TlsLayer
+
 _MAX_IDLE_CONNECTIONS = 128
 _MAX_IDLE_SECONDS = 120.0
 """As in Synapse and Cairn. A request on an older connection could cross the server's close."""
@@ -171,14 +173,15 @@ class HttpClient:
         secure, host = url.scheme == "https", url.hostname or ""
         # The nodes of a cluster on this machine share the certificate of its one name.
         name = "127.0.0.1" if host.startswith("127.") else host
+        connection, layer = _Connection(), None
+        if secure:
+            layer = TlsLayer(self._tls or ssl.create_default_context(), name, connection)
         async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
-            _, connection = await asyncio.get_running_loop().create_connection(
-                _Connection,
-                host,
-                url.port or (443 if secure else 80),
-                ssl=(self._tls or True) if secure else None,
-                server_hostname=name if secure else None,
+            await asyncio.get_running_loop().create_connection(
+                lambda: layer or connection, host, url.port or (443 if secure else 80)
             )
+            if layer:
+                await layer.shake_hands()
         return connection
 
 
