@@ -488,7 +488,8 @@ def _restore(shard: Shard, room_id: str, fetched: list[Presence]) -> None:
 
 def _receive_dated(shard: Shard, notices: list[tuple[Presence, int]]) -> None:
     admits = shard.local(SenderOrder).admits
-    _receive_presence(shard, (each for each, sent_ms in notices if admits(each.user_id, sent_ms)))
+    newest = {each.user_id: each for each, sent_ms in notices if admits(each.user_id, sent_ms)}
+    _receive_presence(shard, newest.values())
 
 
 SYNCING = Hint("syncing", tuple[str, str, str], _note_syncing)

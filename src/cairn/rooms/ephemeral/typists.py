@@ -121,14 +121,14 @@ def silence_departed(room: Room, changes: list[StateChange]) -> None:
 
 
 def _receive_typing(shard: Shard, notices: list[tuple[str, str, bool, int]]) -> None:
-    allowed = []
-    for notice in notices:
-        if room_of_speaker(shard, notice[0], notice[1]):
-            allowed.append(notice)
+    allowed = set()
+    for room_id, user_id in dict.fromkeys(notice[:2] for notice in notices):
+        if room_of_speaker(shard, room_id, user_id):
+            allowed.add((room_id, user_id))
         shard.pause()
-    typists = shard.local(Typists)
-    for room_id, user_id, is_typing, sent_ms in allowed:
-        if shard.local(SenderOrder).admits(room_id + user_id, sent_ms):
+    typists, admits = shard.local(Typists), shard.local(SenderOrder).admits
+    for room_id, user_id, is_typing, sent_ms in notices:
+        if (room_id, user_id) in allowed and admits(room_id + user_id, sent_ms):
             typists.set(room_id, user_id, REMOTE_TIMEOUT_MS if is_typing else 0)
     typists.publish()
 
