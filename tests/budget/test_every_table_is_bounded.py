@@ -1,7 +1,7 @@
 """No table may be declared without a class of the budget and a rule that bounds it."""
 
 from cairn.cluster.budget.reservations import DELETERS
-from cairn.cluster.shard.budget_classes import FLOOR, HISTORY, WORKING, shared_classes
+from cairn.cluster.shard.budget_classes import BRIDGES, FLOOR, HISTORY, WORKING, shared_classes
 from cairn.cluster.shard.tables import TABLES, Keep
 from cairn.rooms.gaps.compacted_ids import IDS_CLASS
 from tests.budget.floods import BY_MEMBERS, IN_ROOMS
@@ -55,7 +55,7 @@ def test_no_queue_is_paid_for_with_history():
 
 def test_every_class_that_a_table_names_has_a_share_or_is_measured():
     named = {each for table in OURS for each in table.retention.classes()}
-    assert named <= {FLOOR, HISTORY, WORKING, IDS_CLASS, *shared_classes()}
+    assert named <= {FLOOR, HISTORY, WORKING, IDS_CLASS, BRIDGES, *shared_classes()}
 
 
 def test_whatever_expires_can_be_deleted():

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from cairn.accounts import account_data, profiles
 from cairn.accounts.backups import delete_all_backups
+from cairn.accounts.bridges import registry_of
 from cairn.accounts.cross_signing import TRUST_QUOTA, TRUSTED, forget_signing_keys
 from cairn.accounts.device_lists import OWN_CHANGES
 from cairn.accounts.devices import NewDevice, clear_signed_out, remove_other_devices, sign_in
@@ -53,13 +54,14 @@ def user_in_use() -> MatrixError:
 @operation("accounts.check_name")
 def check_name(shard: Shard, user_id: str) -> Restore | None:
     """Refuses a name that is known to be taken. Gives the last restore, which may hide more."""
+    registry_of(shard).check_user(user_id, None)
     if (restore := last_restore(shard)) and ACCOUNTS.get(shard, user_id) is None:
         refuse_if_lost(shard, user_id)
-    _refuse_if_taken(shard, user_id)
+    refuse_if_taken(shard, user_id)
     return restore
 
 
-def _refuse_if_taken(shard: Shard, user_id: str) -> None:
+def refuse_if_taken(shard: Shard, user_id: str) -> None:
     if ACCOUNTS.get(shard, user_id) is not None or SPELLINGS.get(shard, user_id):
         raise user_in_use()
 
@@ -75,7 +77,20 @@ def create_account(
 ) -> None:
     if not is_by_admin and (restore := check_name(shard, user_id)):
         account.taken_after_ms = restore.restored_ms
-    _refuse_if_taken(shard, user_id)
+    registry_of(shard).check_user(user_id, None)
+    refuse_if_taken(shard, user_id)
+    open_account(shard, user_id, account, display_name, device, is_by_admin)
+
+
+def open_account(
+    shard: Shard,
+    user_id: str,
+    account: Account,
+    display_name: str,
+    device: NewDevice | None,
+    is_by_admin: bool,
+) -> None:
+    """For a name that is known to be free."""
     profile: JsonObject = {"displayname": display_name}
     size = ACCOUNT_BYTES + profiles.size_of(user_id, profile)
     if not (is_by_admin or profiles.KIND.has_room(shard, user_id, size)):

@@ -5,7 +5,7 @@ is not in has no room shard behind it, so it is recorded here directly. The serv
 an invite pays for the row, until the user answers it or it expires.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
 
 import msgspec
@@ -136,6 +136,9 @@ FIRST_POSITIONS = Records(
 )
 """By user and room: the position that a row had before it `is_revised`."""
 
+ON_REMOTE_CHANGE: list[Callable[[Shard, str, str, Membership], None]] = []
+"""Given the user, the room and a membership that no room here holds. They must not pause."""
+
 
 def memberships_of(shard: Shard, user_id: str) -> Iterator[tuple[str, Membership]]:
     for key, membership in MEMBERSHIPS.under(shard, user_id):
@@ -217,6 +220,9 @@ def record(shard: Shard, user_id: str, room_id: str, membership: Membership) -> 
     _store(shard, user_id, room_id, membership)
     if is_importing(shard):
         return
+    if membership.shown and not (membership.room_position or membership.hidden):
+        for observer in ON_REMOTE_CHANGE:
+            observer(shard, user_id, room_id, membership)
     if membership.membership in ("join", *PENDING) and is_deactivated(shard, user_id):
         add_task(shard, Task(LEAVE_ROOMS, user_id))
     elif membership.membership == "join":

@@ -1,6 +1,7 @@
 """One-time and fallback keys. A one-time key is deleted by the commit that hands it out."""
 
 from collections import Counter
+from collections.abc import Callable
 
 import msgspec
 from xxhash import xxh3_64_digest
@@ -63,6 +64,9 @@ CLAIMED = Records(
     Retention(Keep.EXPIRES, f"Digests of a device's last {REMEMBERED_CLAIMS}.", (FLOOR,)),
 )
 """A client that missed our reply uploads its keys again. Claimed ones must not come back."""
+
+ON_CLAIM: list[Callable[[Shard, str, str], None]] = []
+"""Given the user and the device whose stock has shrunk. They must not pause."""
 
 
 def stock_of(shard: Shard, user_id: str, device_id: str) -> Stock:
@@ -145,6 +149,8 @@ def _claim(shard: Shard, user_id: str, device_id: str, algorithm: str) -> Keys:
         return {}
     STOCKS.put(shard, user_id, device_id, value=stock)
     announce(shard, user_id, device_id)
+    for observer in ON_CLAIM:
+        observer(shard, user_id, device_id)
     return {key_id: key}
 
 

@@ -50,6 +50,8 @@ CREDENTIAL_ROUTES = SIGN_OUTS | {
     "/_matrix/client/unstable/uk.timedout.msc4323/admin/suspend/{user_id}",
     "/_matrix/client/unstable/uk.timedout.msc4323/admin/lock/{user_id}",
     "/_cairn/admin/v1/users",
+    "/_cairn/admin/v1/bridges",
+    "/_cairn/admin/v1/bridges/{bridge_id}",
 }
 
 

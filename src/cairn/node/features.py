@@ -53,6 +53,12 @@ FEATURES = {
         "services.sync.edus",
     ),
     "notifications": ("api.client.push",),
+    "bridges": (
+        "api.admin.bridges",
+        "api.client.bridges",
+        "services.bridges.front.sender",
+        "services.bridges.shard.telling",
+    ),
     "calls": ("api.client.calls",),
     "media": (
         "accounts.media.expiry",
@@ -121,6 +127,7 @@ FEATURES = {
     ),
     "moving in from Synapse": (
         "importing.shard.accounts",
+        "importing.shard.bridges",
         "importing.shard.ending",
         "importing.shard.inventory",
         "importing.shard.media",

@@ -33,7 +33,8 @@ class Deactivation(Guarded):
 
 @route("GET", "/_matrix/client/v3/account/whoami", for_members())
 async def get_whoami(request: Request, who: Requester) -> Reply:
-    return {"user_id": who.user_id, "device_id": who.device_id, "is_guest": False}
+    device = {"device_id": who.device_id} if who.device_id else {}
+    return {"user_id": who.user_id, **device, "is_guest": False}
 
 
 async def _for_members_or_resets(request: Request) -> Requester | None:
@@ -80,7 +81,8 @@ async def post_deactivate(request: Request, who: Requester) -> Reply:
     action = "deactivate your account for good"
     if body.erase:
         action += ", and erase your profile and messages"
-    await confirm_member(request.front, who, body.auth, action)
+    if not (who.bridge and who.bridge.owns_user(who.user_id)):
+        await confirm_member(request.front, who, body.auth, action)
     await request.front.cluster.call(deactivate, who.user_id, body.erase)
     return {"id_server_unbind_result": "success"}
 

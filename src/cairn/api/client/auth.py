@@ -2,7 +2,9 @@
 
 from functools import partial
 
+from cairn.accounts.bridges import Bridge
 from cairn.accounts.users import account_locked, account_suspended
+from cairn.api.client.masquerade import bridge_with, masquerade
 from cairn.api.http import Guard, Request
 from cairn.protocol.errors import MatrixError, forbidden
 from cairn.runtime.clock import wall_s
@@ -14,10 +16,13 @@ from cairn.services.accounts.authenticator import (
     Requester,
     expired_token,
     not_an_admin,
+    unknown_token,
 )
-from cairn.services.accounts.limits import LOOKUP, Rate, limit_rate
+from cairn.services.accounts.limits import LOOKUP, Rate, lift_limits, limit_rate
 
 __all__ = ["Requester"]
+
+BY_BRIDGE = "m.login.application_service"
 
 
 def access_token(request: Request) -> str | None:
@@ -41,9 +46,15 @@ async def authenticate(
     """
     token = access_token(request)
     if not token:
-        raise MatrixError(401, "M_MISSING_TOKEN", "Missing access token")
+        raise _missing_token()
     authenticator = request.front.service(Authenticator)
-    session = authenticator.known(token) or await authenticator.look_up(token)
+    session = authenticator.known(token)
+    if session is None and (bridge := await bridge_with(request, token)):
+        who = await masquerade(request, token, bridge, as_admin, even_locked, reaches_others)
+        if rate is not None:
+            limit_rate(request.front, rate, who.user_id)
+        return who
+    session = session or await authenticator.look_up(token)
     if session.requester.is_locked and not even_locked:
         raise account_locked()
     if (now_s := wall_s()) > session.expires_s and not even_expired:
@@ -60,6 +71,23 @@ async def authenticate(
     if rate is not None:
         limit_rate(request.front, rate, session.requester.user_id)
     return session.requester
+
+
+async def calling_bridge(request: Request) -> Bridge | None:
+    """For a route that is open to anyone. A bridge's one address stands for many users."""
+    if bridge := await bridge_with(request, access_token(request)):
+        lift_limits()
+    return bridge
+
+
+def required_bridge(request: Request, bridge: Bridge | None) -> Bridge:
+    if bridge is None:
+        raise unknown_token() if access_token(request) else _missing_token()
+    return bridge
+
+
+def _missing_token() -> MatrixError:
+    return MatrixError(401, "M_MISSING_TOKEN", "Missing access token")
 
 
 async def authenticate_writer(

@@ -7,6 +7,7 @@ from msgspec import Struct
 from cairn.api.client.auth import (
     Requester,
     authenticate,
+    calling_bridge,
     for_members,
     for_visitors,
 )
@@ -35,7 +36,7 @@ class _Visibility(Struct):
     visibility: Literal["public", "private"] = "public"
 
 
-@route("GET", _ALIAS, for_anyone)
+@route("GET", _ALIAS, calling_bridge)
 async def get_alias(request: Request, alias: str) -> Reply:
     limit_rate(request.front, LOOKUP, request.peer_address())
     return await aliases.resolve_alias(request.front, alias)

@@ -57,7 +57,7 @@ async def post_signing_keys(request: Request, who: Requester) -> Reply:
     front = request.front
     body = await request.json(SigningKeys)
     keys = {usage: key for usage in USAGES if (key := getattr(body, f"{usage}_key")) is not None}
-    if not await upload_signing_keys(front, who.user_id, keys, proven=False):
+    if not await upload_signing_keys(front, who.user_id, keys, proven=who.bridge is not None):
         await confirm_cross_signing_reset(
             front, who, body.auth, msgspec.json.encode(keys, order="sorted")
         )

@@ -2,11 +2,15 @@
 
 import msgspec
 
+from cairn.accounts.bridges import PUPPET_NAME, Bridge
 from cairn.accounts.registration_tokens import HOME, has_valid_token
+from cairn.api.client.auth import BY_BRIDGE, calling_bridge, required_bridge
 from cairn.api.client.interactive import Credentials, Guarded, challenge
 from cairn.api.http import Reply, Request, for_anyone, route
 from cairn.cluster.front import Front
 from cairn.protocol.errors import MatrixError, forbidden, invalid_param, missing_param
+from cairn.protocol.identifiers import fits_identifier
+from cairn.rooms.actions.notices import notices_user
 from cairn.services.accounts.limits import LOGIN, LOOKUP, REGISTER, limit_address, limit_rate
 from cairn.services.accounts.login import DeviceId, DeviceName, Login
 from cairn.services.accounts.registration import (
@@ -18,6 +22,7 @@ from cairn.services.accounts.registration import (
     spending_token,
 )
 from cairn.services.accounts.seals import Seals
+from cairn.services.bridges.shard.puppets import create_puppet
 
 DUMMY, TOKEN = "m.login.dummy", "m.login.registration_token"
 MAX_BODY_BYTES = 16 << 10
@@ -27,6 +32,8 @@ SESSION_LIFETIME_S = 3600
 class Application(Guarded):
     type: str | None = None
     username: str | None = None
+    user: str | None = None
+    """What older bridges call the username."""
     password: str | None = None
     device_id: DeviceId | None = None
     initial_device_display_name: DeviceName | None = None
@@ -38,12 +45,11 @@ class Application(Guarded):
 async def post_register(request: Request) -> Reply:
     front = request.front
     _check_kind(request.param("kind"))
+    bridge = await calling_bridge(request)
     limit_rate(front, LOOKUP, request.peer_address())
     application = await request.json(Application, MAX_BODY_BYTES)
-    if application.type == "m.login.application_service":
-        raise MatrixError(
-            400, "M_UNRECOGNIZED", "This server does not support application services"
-        )
+    if bridge or application.type == BY_BRIDGE:
+        return await _admit_puppet(request, required_bridge(request, bridge), application)
     stage = await _stage(front)
     auth = application.auth or Credentials()
     application = _resumed(front, application, auth.session)
@@ -106,6 +112,25 @@ def _resumed(front: Front, application: Application, session: str | None) -> App
     if note is None:
         raise invalid_param("The session is unknown or has expired")
     return msgspec.msgpack.decode(note, type=Application)
+
+
+async def _admit_puppet(request: Request, bridge: Bridge, application: Application) -> Reply:
+    """Its name is kept as given, since some bridges use capitals, and go on to act under them."""
+    front, localpart = request.front, application.username or application.user
+    if application.type != BY_BRIDGE:
+        raise invalid_param(f"A bridge must register its users with the type {BY_BRIDGE}")
+    if not localpart:
+        raise missing_param("username")
+    user_id = f"@{localpart}:{front.server_name}"
+    if not (PUPPET_NAME.fullmatch(localpart) and fits_identifier(user_id)):
+        raise MatrixError(400, "M_INVALID_USERNAME", f"{user_id!r} is not a user ID")
+    if user_id == notices_user(front.server_name):
+        raise MatrixError(400, "M_EXCLUSIVE", "That username is reserved for the server's notices")
+    name = application.initial_device_display_name
+    login = Login(user_id, request.peer_address(), application.device_id, name)
+    device = None if application.inhibit_login else login.device
+    await front.cluster.call(create_puppet, user_id, bridge.id, device)
+    return {"user_id": user_id} if application.inhibit_login else login.reply()
 
 
 async def _admit(request: Request, user_id: str, application: Application) -> Reply:

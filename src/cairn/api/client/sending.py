@@ -12,12 +12,13 @@ from cairn.api.http import Reply, Request, route
 from cairn.cluster.front import Front
 from cairn.protocol import names
 from cairn.protocol.canonical import decode_object, encode_checked
-from cairn.protocol.errors import MatrixError, forbidden
+from cairn.protocol.errors import MatrixError, forbidden, invalid_param
 from cairn.protocol.parsing import MAX_EVENT_BYTES
 from cairn.protocol.versions import room_version
 from cairn.rooms.actions.founding import CANONICAL_ALIAS
 from cairn.rooms.actions.sending import send_message, send_state
 from cairn.services.accounts.limits import CREATE_ROOM, INVITE, JOIN, SEND, limit_rate
+from cairn.services.bridges.shard.puppets import send_message_at, send_state_at
 from cairn.services.rooms.aliases import check_canonical_aliases
 from cairn.services.rooms.creation import NewRoom, create_room
 from cairn.services.rooms.first_invites import invite_before_leaving, invite_before_levels
@@ -28,6 +29,7 @@ from cairn.services.rooms.upgrade import upgrade_room
 MAX_CONTENT_BYTES = 6 * MAX_EVENT_BYTES
 """A client may escape every character, and the event's limit applies to the canonical form."""
 FOUNDING_EVENTS = 8
+MAX_TIMESTAMP = 2**53 - 1
 _ROOM = "/_matrix/client/v3/rooms/{room_id}"
 
 
@@ -43,7 +45,7 @@ class _Upgrade(Struct):
 )
 async def create(request: Request, who: Requester) -> Reply:
     wish = await request.json(NewRoom, empty=b"{}")
-    return {"room_id": await create_room(request.front, who.user_id, wish)}
+    return {"room_id": await create_room(request.front, who.user_id, wish, who.bridge)}
 
 
 @route("POST", _ROOM + "/upgrade", for_writers(CREATE_ROOM, FOUNDING_EVENTS, is_state=True))
@@ -70,7 +72,10 @@ async def send(request: Request, who: Requester, room_id: str, type: str, txn_id
         return {
             "event_id": await send_redaction(request.front, *sending, content, who.is_suspended)
         }
-    return {"event_id": await request.front.cluster.call(send_message, *sending, type, content)}
+    call = request.front.cluster.call
+    if who.bridge and (ts := _date(request)) is not None:
+        return {"event_id": await call(send_message_at, *sending, type, content, ts)}
+    return {"event_id": await call(send_message, *sending, type, content)}
 
 
 @route(
@@ -110,9 +115,19 @@ async def put_state(
         await invite_before_levels(front, room_id, sender, body)
     if type == CANONICAL_ALIAS:
         await check_canonical_aliases(front, room_id, decode_object(body))
-    return {
-        "event_id": await front.cluster.call(send_state, room_id, sender, type, state_key, body)
-    }
+    setting = room_id, sender, type, state_key, body
+    if who.bridge and (ts := _date(request)) is not None:
+        return {"event_id": await front.cluster.call(send_state_at, *setting, ts)}
+    return {"event_id": await front.cluster.call(send_state, *setting)}
+
+
+def _date(request: Request) -> int | None:
+    """A bridge may say when an event happened on its own network."""
+    if request.param("ts") is None:
+        return None
+    if (ts := request.count("ts", 0)) > MAX_TIMESTAMP:
+        raise invalid_param("ts is too large for an event")
+    return ts
 
 
 async def _limit_entry(front: Front, room_id: str, sender: str, membership: str) -> None:

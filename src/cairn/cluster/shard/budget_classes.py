@@ -77,6 +77,8 @@ FLOOR = BudgetClass("floor")
 """What must be kept. Its growth costs history, and is refused when there is none left to cut."""
 WORKING = BudgetClass("working")
 """Rows that last minutes or have a fixed count. They lie in the margin, and cost no history."""
+BRIDGES = BudgetClass("bridges")
+"""What waits for bridges. It bounds itself, and lies in what the others leave, or in the margin."""
 
 UPLOADS = BudgetClass(
     "uploads",

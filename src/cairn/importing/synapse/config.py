@@ -3,6 +3,7 @@
 import hmac
 import os
 import re
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from pprint import pformat
@@ -12,10 +13,14 @@ import msgspec
 import yaml
 from msgspec import Struct
 
+from cairn.accounts.bridges import Registration
 from cairn.cluster.deployment.home import SetupError
+from cairn.protocol.errors import MatrixError
 from cairn.protocol.identifiers import is_server_name
 from cairn.protocol.signing import SigningKey, decode_base64
 from cairn.runtime.clock import now_ms
+from cairn.services.accounts.bridge_files import read_registration
+from cairn.services.bridges.shard.registering import check_together
 
 _OVERRIDE = "If it is elsewhere on this machine, set {} in a second --from-synapse file."
 _DURATION = re.compile(r"([0-9]+) *([smhdwy]?)")
@@ -92,6 +97,8 @@ class SynapseConfig:
     reserved_users: list[str]
     reserved_patterns: list[str]
     """Regular expressions for the user IDs that only a bridge may register."""
+    bridges: list[Registration]
+    """Those whose files can be used. `losses` counts the others."""
     settings: dict[str, Any]
     """All of them, as written."""
 
@@ -193,8 +200,19 @@ def read_config(paths: list[Path]) -> SynapseConfig:
         media_folders=[folder / store for store in stores if isinstance(store, str)],
         reserved_users=[f"@{localpart}:{parsed.server_name}" for localpart in localparts],
         reserved_patterns=patterns,
+        bridges=_usable_bridges(parsed, folder),
         settings=settings,
     )
+
+
+def _usable_bridges(parsed: _File, folder: Path) -> list[Registration]:
+    usable: list[Registration] = []
+    for name in parsed.app_service_config_files or ():
+        with suppress(SetupError, MatrixError):
+            _, registration = read_registration(folder / name, parsed.server_name)
+            check_together([*usable, registration], parsed.server_name)
+            usable.append(registration)
+    return usable
 
 
 def _reserved_names(parsed: _File, folder: Path) -> tuple[list[str], list[str]]:

@@ -31,6 +31,9 @@ class Loss(Struct, frozen=True, omit_defaults=True):
         return f"{self.name}: {self.count:,} {self.text}."
 
 
+MOST_UNSENT = 10_000
+"""Transactions for one bridge. They are copied while the cutover holds writes."""
+
 _LIVING = "users WHERE deactivated = 0"
 _OF_LIVING = f"user_id IN (SELECT name FROM {_LIVING})"
 
@@ -74,6 +77,12 @@ _IN_DATABASE = {
         "event_expiry",
         "self-destructing messages. Those that are not due by the cutover stay",
     ),
+    "bridge-backlog": (
+        f"""(SELECT row_number() OVER (PARTITION BY as_id) FROM application_services_txns
+        WHERE as_id = ANY(%(bridges)s)) unsent WHERE row_number > {MOST_UNSENT}""",
+        f"transactions that a bridge has not taken, before its newest {MOST_UNSENT:,}. "
+        "It never gets them",
+    ),
     "reports": (
         f"""(SELECT FROM event_reports UNION ALL SELECT FROM room_reports
         UNION ALL SELECT FROM user_reports OFFSET {MAX_REPORTS}) older""",
@@ -108,8 +117,9 @@ _IN_DATABASE = {
 
 _IN_SETTINGS: dict[str, tuple[Callable[[SynapseConfig], int], str]] = {
     "bridges": (
-        lambda config: len(config.setting("app_service_config_files") or ()),
-        "bridges and other application services, which stop. Their users and rooms are copied",
+        lambda config: len(config.setting("app_service_config_files") or ()) - len(config.bridges),
+        "bridges whose registration files are missing or cannot be used here. They stop until you "
+        "run cairn bridge add, and lose what Synapse had not sent. Their users and rooms are copied",
     ),
     "modules": (
         lambda config: len(config.setting("modules") or ()),
@@ -155,6 +165,7 @@ async def count_losses(database: Database, config: SynapseConfig) -> list[Loss]:
     losses = []
     for name, (rows, text) in _IN_DATABASE.items():
         values = {"now": now_ms(), "expires": config.accounts_expire, "versions": [*ROOM_VERSIONS]}
+        values["bridges"] = [each.id for each in config.bridges]
         values["provider"] = next(iter(openid_providers(config)), "")
         values["checks_newcomers"] = config.allows_registration and config.registration_checks > 0
         losses.append(

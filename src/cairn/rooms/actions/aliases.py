@@ -1,5 +1,6 @@
 """Local aliases. Each lives on its own name's shard, and is listed on its room's."""
 
+from collections.abc import Callable
 from http import HTTPStatus
 
 from msgspec import Struct
@@ -16,6 +17,7 @@ from cairn.rooms.actions.founding import CANONICAL_ALIAS, Setting, apply_setting
 from cairn.rooms.actions.members import other_servers
 from cairn.rooms.actions.sending import room_of_member, set_state
 from cairn.rooms.actions.summaries import is_world_readable
+from cairn.rooms.hooks import Hook
 from cairn.rooms.registry import open_room, require_room
 from cairn.rooms.room import Room
 
@@ -35,6 +37,9 @@ class Standing(Struct):
 _UNTIL_DELETED = Retention(Keep.FLOOR, "Until the alias is deleted.")
 ALIASES = Records(192, "aliases", Alias, _UNTIL_DELETED)
 ALIASES_BY_ROOM = Records(193, "aliases by room", bool, _UNTIL_DELETED)
+
+on_alias_change: Hook[Callable[[Shard, str], None]] = Hook()
+"""On a room's shard: the room has gained or lost an alias."""
 
 
 @operation("rooms.read_alias")
@@ -64,6 +69,8 @@ def list_alias(shard: Shard, room_id: str, alias: str, is_listed: bool) -> None:
         ALIASES_BY_ROOM.put(shard, room_id, alias, value=True)
     else:
         ALIASES_BY_ROOM.delete(shard, room_id, alias)
+    for observer in on_alias_change.observers:
+        observer(shard, room_id)
 
 
 def alias_taken(alias: str) -> MatrixError:
@@ -89,7 +96,7 @@ def yield_alias(shard: Shard, room_id: str, creator: str, alias: str) -> bool:
         return False
     with room.writing():
         if is_bare := _is_bare(room, creator):
-            ALIASES_BY_ROOM.delete(shard, room_id, alias)
+            list_alias(shard, room_id, alias, False)
         return is_bare
 
 

@@ -34,7 +34,7 @@ class Search(Struct):
 
 
 @dataclass(frozen=True, slots=True)
-class _Listing:
+class Listed:
     rank: Rank
     federates: bool
     room_type: str | None
@@ -45,18 +45,18 @@ class _Index:
     def __init__(self, shard: Shard) -> None:
         self._shard = shard
         self._ticks = count()
-        self.listings: dict[str, _Listing | None] = {
+        self.listings: dict[str, Listed | None] = {
             parts_of(key, str)[0]: None for key, _ in PUBLISHED.under(shard)
         }
         """None for a published room that is not to be shown."""
         self._stale = dict.fromkeys(self.listings, -1)
-        self._ordered: dict[bool, list[_Listing]] = {}
+        self._ordered: dict[bool, list[Listed]] = {}
 
     def doubt(self, room_id: str) -> None:
         self.listings.setdefault(room_id, None)
         self._stale[room_id] = next(self._ticks)
 
-    def ordered(self, for_peer: bool) -> list[_Listing]:
+    def ordered(self, for_peer: bool) -> list[Listed]:
         for room_id in list(self._stale):
             self._refresh(room_id)
             self._shard.pause()
@@ -73,7 +73,7 @@ class _Index:
             return
         is_listed = PUBLISHED.get(self._shard, room_id)
         room = open_room(self._shard, room_id) if is_listed else None
-        listing = _listing_of(room) if room is not None and room.is_joined else None
+        listing = listing_of(room) if room is not None and room.is_joined else None
         if room_id in self._stale:
             self.listings[room_id] = listing
             self._ordered.clear()
@@ -83,10 +83,10 @@ class _Index:
                     del self.listings[room_id]
 
 
-def _listing_of(room: Room) -> _Listing:
+def listing_of(room: Room) -> Listed:
     summary = summarise(room)
     texts = filter(None, (summary.name, summary.topic, summary.canonical_alias))
-    return _Listing(
+    return Listed(
         (-summary.num_joined_members, room.room_id),
         federates(room),
         summary.room_type and summary.room_type[:MAX_SEARCHED_LENGTH],
@@ -127,12 +127,16 @@ def rank_published(
     shard: Shard, index: int, search: Search, limit: int, for_peer: bool
 ) -> tuple[int, list[Rank]]:
     """How many match, and the largest of them."""
-    matches = shard.local(_Index).ordered(for_peer)
+    matches = matching(shard.local(_Index).ordered(for_peer), search)
+    return len(matches), [each.rank for each in matches[:limit]]
+
+
+def matching(matches: list[Listed], search: Search) -> list[Listed]:
     if types := set(search.room_types or ()):
         matches = [each for each in matches if each.room_type in types]
     if term := (search.generic_search_term or "").casefold():
         matches = [each for each in matches if term in each.text]
-    return len(matches), [each.rank for each in matches[:limit]]
+    return matches
 
 
 @operation("rooms.summarise_published")

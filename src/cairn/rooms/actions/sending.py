@@ -26,6 +26,21 @@ def send_message(
     content: bytes,
 ) -> str:
     """`endpoint` is the rest of the path, within which a device's transaction IDs are unique."""
+    sending = room_id, sender, device_id, endpoint, txn_id
+    return send_dated_message(shard, *sending, type, content, None)
+
+
+def send_dated_message(
+    shard: Shard,
+    room_id: str,
+    sender: str,
+    device_id: str,
+    endpoint: str,
+    txn_id: str,
+    type: str,
+    content: bytes,
+    ts: int | None,
+) -> str:
     room = room_of_member(shard, room_id)
     shard.local(OutboundLog).require_room(room_id)
     transaction = transactions.fingerprint(room_id, sender, device_id, endpoint, txn_id)
@@ -35,7 +50,7 @@ def send_message(
             return event_id
         fields = decode_object(content)
         check_relation(room, sender, type, fields)
-        event_id = send_from(room, (device_id, txn_id), sender, type, fields).event.event_id
+        event_id = send_from(room, (device_id, txn_id), sender, type, fields, ts).event.event_id
         transactions.remember(shard, transaction, event_id)
         return event_id
 
@@ -44,10 +59,22 @@ def send_message(
 def send_state(
     shard: Shard, room_id: str, sender: str, type: str, state_key: str, content: bytes
 ) -> str:
+    return send_dated_state(shard, room_id, sender, type, state_key, content, None)
+
+
+def send_dated_state(
+    shard: Shard,
+    room_id: str,
+    sender: str,
+    type: str,
+    state_key: str,
+    content: bytes,
+    ts: int | None,
+) -> str:
     room = room_of_member(shard, room_id)
     shard.local(OutboundLog).require_room(room_id)
     with room.writing():
-        return set_state(room, sender, type, state_key, decode_object(content))
+        return set_state(room, sender, type, state_key, decode_object(content), ts)
 
 
 @operation("rooms.state_content")
@@ -71,14 +98,16 @@ def room_of_member(shard: Shard, room_id: str) -> Room:
     return room
 
 
-def set_state(room: Room, sender: str, type: str, state_key: str, content: JsonObject) -> str:
+def set_state(
+    room: Room, sender: str, type: str, state_key: str, content: JsonObject, ts: int | None = None
+) -> str:
     """Send a state event, unless it would repeat the current one. Needs `room.writing()`."""
     if type == names.CREATE:
         raise MatrixError(400, "M_BAD_JSON", "A room has only one create event")
     known = room.state_event((type, state_key))
     if known is None or known.sender != sender or not is_same_json(known.content, content):
         check_relation(room, sender, type, content)
-        return room.send(sender, type, content, state_key).event.event_id
+        return room.send(sender, type, content, state_key, ts).event.event_id
     if content.get("membership") != "leave":
         room.build(sender, type, content, state_key)  # refuses a sender who has lost the right
     room.shard.await_effects()

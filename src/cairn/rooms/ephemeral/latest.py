@@ -8,7 +8,7 @@ import msgspec
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Retention, Table
 from cairn.rooms.room import Room
-from cairn.rooms.views.updates import ROOM, DeviceChange, Receipt
+from cairn.rooms.views.updates import DeviceChange, Receipt, publish_passing
 from cairn.runtime.cache import Cache
 from cairn.runtime.memory import MIB, MemoryClass
 
@@ -39,7 +39,7 @@ class Latest(Generic[T]):
 
     def publish(self, room: Room, subject: bytes, update: T) -> None:
         self.put(room, subject, update)
-        ROOM.add(room.shard, room.room_id, update)
+        publish_passing(room.shard, room.room_id, update)
 
     def put(self, room: Room, subject: bytes, update: T) -> None:
         shard, position = room.shard, update.position.to_bytes(8)

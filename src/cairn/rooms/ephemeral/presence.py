@@ -41,7 +41,7 @@ from cairn.rooms.outbox.outbound import broadcast_edu, send_signal
 from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
 from cairn.rooms.views.failures import contained
-from cairn.rooms.views.updates import ROOM, Presence
+from cairn.rooms.views.updates import Presence, publish_passing
 from cairn.runtime.cache import Cache
 from cairn.runtime.clock import monotonic_s, now_ms
 from cairn.runtime.errors import Unavailable
@@ -425,7 +425,7 @@ def _keep(shard: Shard, room_id: str, presence: Presence) -> None:
     if len(members) > MAX_PER_ROOM:
         dropped = members.pop(next(iter(members)))
     memory.rooms.charge(room_id, _size(presence) - _size(dropped))
-    ROOM.add(shard, room_id, presence)
+    publish_passing(shard, room_id, presence)
 
 
 def _note_in_rooms(shard: Shard, updates: list[tuple[str, Presence]]) -> None:

@@ -31,7 +31,7 @@ from cairn.rooms.servers import is_allowed
 from cairn.rooms.store.frozen import is_frozen
 from cairn.rooms.views.news import Unlisted, Viewer
 from cairn.rooms.views.notices import NOTICE_PREFIX, cut_notice_id, position_of_stand_in
-from cairn.rooms.views.updates import MAIN_THREAD, ROOM, Receipt
+from cairn.rooms.views.updates import MAIN_THREAD, Receipt, publish_passing
 from cairn.runtime.clock import now_ms
 
 PUBLIC_RECEIPT = "m.read"
@@ -281,7 +281,7 @@ def _take(room: Room, receipts: list[Receipt]) -> None:
         return
     for receipt in receipts:
         receipt.position = shard.next_position()
-        ROOM.add(shard, room.room_id, receipt)
+        publish_passing(shard, room.room_id, receipt)
     FLOODS.put(shard, room.room_id, receipts[-1].position, value=receipts)
     growth.flood_in(room.room_id).note(receipts)
 

@@ -14,7 +14,7 @@ from cairn.rooms.ephemeral.speakers import require_speaker, room_of_speaker
 from cairn.rooms.model import StateChange
 from cairn.rooms.outbox.outbound import broadcast_edu
 from cairn.rooms.room import Room
-from cairn.rooms.views.updates import ROOM, Typing, TypingNow
+from cairn.rooms.views.updates import Typing, TypingNow, publish_passing
 from cairn.runtime.clock import monotonic_s
 
 MAX_TIMEOUT_MS = 120_000
@@ -92,7 +92,7 @@ class Typists:
         now[room_id] = typing.user_ids
         if not typing.user_ids:
             del now[room_id]
-        ROOM.add(self._shard, room_id, typing)
+        publish_passing(self._shard, room_id, typing)
 
 
 @unhurried

@@ -68,7 +68,12 @@ class _Sending:
 
 
 def send_from(
-    room: Room, transaction: Transaction, sender: str, type: str, content: JsonObject
+    room: Room,
+    transaction: Transaction,
+    sender: str,
+    type: str,
+    content: JsonObject,
+    ts: int | None = None,
 ) -> Entry:
     """Like `room.send`, for a device that will look for its local echo."""
     if len(transaction[1].encode()) > MAX_TRANSACTION_ID_BYTES:
@@ -76,7 +81,7 @@ def send_from(
     sending = room.shard.local(_Sending).by_room
     sending[room.room_id] = transaction
     try:
-        return room.send(sender, type, content)
+        return room.send(sender, type, content, None, ts)
     finally:
         sending.pop(room.room_id, None)
 

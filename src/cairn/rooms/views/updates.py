@@ -5,12 +5,15 @@ travels as one *chunk*, which is encoded once for all fronts. A follower starts 
 position, and asks the shard for whatever came before it.
 """
 
+from collections.abc import Callable
+
 import msgspec
 
 from cairn.cluster.shard.eras import Eras, Lineage
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.subscriptions.topics import MergedTopic
 from cairn.protocol.names import MEMBER
+from cairn.rooms.hooks import Hook
 from cairn.rooms.registry import peek_head
 from cairn.rooms.store.head import Card
 from cairn.rooms.views.cards import BUMP_TYPES, ENCRYPTION_KEY, current_card
@@ -227,3 +230,12 @@ def _start(shard: Shard, room_id: str) -> Chunk:
 
 
 ROOM: MergedTopic[Chunk, Update] = MergedTopic("room", Chunk, _start, merge)
+
+on_passing: Hook[Callable[[Shard, str, Update], None]] = Hook()
+"""Typing, a receipt, presence or a change of devices, in that room. Observers must not suspend."""
+
+
+def publish_passing(shard: Shard, room_id: str, update: Update) -> None:
+    ROOM.add(shard, room_id, update)
+    for observer in on_passing.observers:
+        observer(shard, room_id, update)

@@ -16,6 +16,7 @@ from cairn.runtime.errors import Unavailable
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.services.accounts.limits import LimitSettings
 from cairn.services.accounts.state_allowance import has_room_for_state, spend_on_join
+from cairn.services.bridges.front.registry import Bridges
 
 SHARE, RENEWAL_DAYS = 0.05, 30
 """A member may write this part of the budget at once, and regains it over so many days."""
@@ -43,10 +44,14 @@ class Allowances:
             UNREPORTED, lambda key, _: 200 + len(key[0])
         )
 
+    def payer_of(self, user_id: str) -> str:
+        return self._front.service(Bridges).known.payer_of(user_id)
+
     async def count(self, user_id: str, size: int) -> None:
         """Bytes that we add to a request which has been let in. Only later ones can be refused."""
         if not self.is_on:
             return
+        user_id = self.payer_of(user_id)
         unreported = self._unreported[user_id] = self._unreported.get(user_id, 0) + size
         if unreported >= LUMP_BYTES and await self._report(user_id, 0, is_remedy=False):
             self._refused[user_id, True] = True
@@ -61,6 +66,7 @@ class Allowances:
         """
         if not self.is_on:
             return
+        user_id = self.payer_of(user_id)
         size, earlier = size + events * EVENT_BYTES, self._unreported.get(user_id, 0)
         call = self._front.cluster.call
         if is_state and not await call(has_room_for_state, user_id, size, is_remedy):
@@ -76,7 +82,8 @@ class Allowances:
 
     async def spend_on_join(self, user_id: str, room_id: str, size: int) -> None:
         """Count a room's packed state, or raise a 403."""
-        if self.is_on and not await self._front.cluster.call(spend_on_join, user_id, room_id, size):
+        payer = self.payer_of(user_id)
+        if self.is_on and not await self._front.cluster.call(spend_on_join, payer, room_id, size):
             raise forbidden(_TOO_MUCH_STATE)
 
     async def _report(self, user_id: str, size: int, is_remedy: bool) -> int:

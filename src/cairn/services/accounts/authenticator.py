@@ -8,6 +8,7 @@ import math
 from collections import OrderedDict
 from dataclasses import dataclass, field
 
+from cairn.accounts.bridges import Bridge
 from cairn.accounts.lost_names import soft_logout_reason
 from cairn.accounts.refreshing import refreshed_device
 from cairn.accounts.sessions import SESSIONS, Sessions, list_devices, note_seen, read_sessions
@@ -36,6 +37,8 @@ class Requester:
     is_suspended: bool = False
     is_locked: bool = False
     incarnation: str = ""
+    bridge: Bridge | None = None
+    """The one whose token the request has. Its `device_id` may then be empty."""
 
     @property
     def author(self) -> str:

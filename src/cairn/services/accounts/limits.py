@@ -6,6 +6,7 @@ are counted on the caller's shard, or they would grow with the number of fronts.
 
 import ipaddress
 import math
+from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import ClassVar
 
@@ -53,6 +54,13 @@ MAIL_TO = Rate(1 / 600, 6, first_tries=Rate(1 / 86_400, 1))
 _SHARED = (LOGIN, WRONG_PASSWORD, REGISTER, MAIL_FROM, MAIL_TO)
 _HOST_PREFIX, _SITE_PREFIX = 64, 48
 """How much of an IPv6 address one machine, and one customer, cannot choose."""
+
+_is_lifted = ContextVar("are_limits_lifted", default=False)
+
+
+def lift_limits() -> None:
+    """For the rest of this request, which is a bridge's."""
+    _is_lifted.set(True)
 
 
 class Limiter:
@@ -108,7 +116,16 @@ def _network_of(address: str, prefix: int) -> str:
 
 def limit_rate(front: Front, rate: Rate, caller: str) -> None:
     """Count one action by a user ID or an address, or raise `M_LIMIT_EXCEEDED`."""
-    front.service(Limiter).spend(rate, caller)
+    if not _is_lifted.get():
+        front.service(Limiter).spend(rate, caller)
+
+
+def limit_with_debt(front: Front, rate: Rate, caller: str, count: int) -> None:
+    """Actions past a burst are a debt, for which the caller's next one waits."""
+    if count and not _is_lifted.get():
+        limiter, at_once = front.service(Limiter), min(count, rate.burst)
+        limiter.spend(rate, caller, at_once)
+        limiter.spend(rate, caller, count - at_once, may_owe=True)
 
 
 async def limit_address(front: Front, rate: Rate, address: str) -> None:

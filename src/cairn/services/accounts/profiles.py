@@ -12,6 +12,7 @@ from cairn.protocol.canonical import JsonObject, decode_object, encode_checked
 from cairn.protocol.errors import MatrixError, invalid_param, not_found
 from cairn.protocol.identifiers import fits_identifier, is_user_id, server_of
 from cairn.services.accounts.allowance import Allowances
+from cairn.services.bridges.front.asking import ask_for_user
 
 MAX_LENGTHS = {"displayname": 256, "avatar_url": 1000, "m.tz": 64}
 """The fields that must be text."""
@@ -37,11 +38,18 @@ async def profile_of(front: Front, user_id: str, field: str | None = None) -> Js
         raise invalid_param("That is not a user ID")
     if not front.is_local(user_id):
         profile = await _remote_profile(front, user_id, field)
-    elif stored := await front.cluster.call(read_profile, user_id):
+    elif stored := await _local_profile(front, user_id):
         profile = decode_object(stored)
     else:
         raise not_found("There is no such user")
     return {k: value for k, value in profile.items() if field in (None, k) and value is not None}
+
+
+async def _local_profile(front: Front, user_id: str) -> bytes | None:
+    stored = await front.cluster.call(read_profile, user_id)
+    if stored is None and await ask_for_user(front, user_id):
+        return await front.cluster.call(read_profile, user_id)
+    return stored
 
 
 async def change_profile(

@@ -6,6 +6,7 @@ that fails or changes nothing costs nothing.
 
 from msgspec import Struct
 
+from cairn.accounts.bridges import registry_of
 from cairn.accounts.users import require_account
 from cairn.cluster.outbox import post
 from cairn.cluster.shard.import_phase import is_importing
@@ -110,7 +111,8 @@ def _charge_last_to_leave(room: Room, changes: list[StateChange]) -> None:
 
 def _charge(room: Room, user_id: str, size: int, most: int, is_removal: bool = False) -> None:
     CHARGED.put(room.shard, room.room_id, value=(CHARGED.get(room.shard, room.room_id) or 0) + size)
-    post(room.shard, charge_state, user_id, min(size, most), is_removal)
+    payer = registry_of(room.shard).payer_of(user_id)
+    post(room.shard, charge_state, payer, min(size, most), is_removal)
 
 
 def _is_limited(shard: Shard, user_id: str) -> bool:

@@ -39,7 +39,7 @@ from cairn.cluster.front import Front
 from cairn.cluster.roster import NodeEntry
 from cairn.cluster.sealed.policy import Limits
 from cairn.cluster.settings import Settings
-from cairn.cluster.shard.budget_classes import CLASSES, ROW_COST, UPLOADS
+from cairn.cluster.shard.budget_classes import BRIDGES, CLASSES, ROW_COST, UPLOADS
 from cairn.cluster.site import Site
 from cairn.protocol.errors import MatrixError
 from cairn.rooms.compaction.surveying import Ages, Stored, message_ages, stored_layers
@@ -252,6 +252,7 @@ class Meter:
             working=int(self._usual_hot_bytes() * self._hot_cost()),
             cached=cached,
             ids=reserved[IDS_CLASS.name],
+            for_bridges=reserved[BRIDGES.name],
             shares=sum(shares.values()),
             overdraft=max(0, reserved[UPLOADS.name] - shares[UPLOADS.name]),
             # A standby has no surveys, and its copy simply waits if an outage fills its disks.

@@ -13,7 +13,7 @@ from cairn.cluster.sealed import SealedTable, usage
 from cairn.cluster.sealed.columns import CorruptBlock
 from cairn.cluster.sealed.rewriting import limits_of
 from cairn.cluster.sealed.upkeep import free_dropped, live_bytes, seal_due_tables
-from cairn.cluster.shard.budget_classes import CLASSES, FLOOR, HISTORY
+from cairn.cluster.shard.budget_classes import BRIDGES, CLASSES, FLOOR, HISTORY
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.overlay import Writes
 from cairn.cluster.shard.shard import Shard
@@ -23,6 +23,7 @@ from cairn.rooms.compaction.doubted_sizes import measure_doubted
 from cairn.rooms.compaction.measuring import FloorSurvey, Size, measure_indexes
 from cairn.rooms.gaps.compacted_ids import COMPACTED_IDS, IDS_CLASS
 from cairn.runtime.errors import Unavailable
+from cairn.services.bridges.shard.queue import held_bytes
 from cairn.services.budget.holdings import held_by_class
 from cairn.services.budget.recounting import recounted
 from cairn.services.budget.row_owners import (
@@ -156,6 +157,8 @@ def survey(shard: Shard, index: int) -> Survey:
     reserved = held_by_class(shard)
     if size := sealed.pop(COMPACTED_IDS.name):  # Never at level 7, which has no such class.
         reserved[IDS_CLASS.name] = size
+    if size := held_bytes(shard):  # The same.
+        reserved[BRIDGES.name] = size
     tables = [each for name, each in usage(shard).items() if name in sealed]
     return Survey(
         sealed_bytes=sum(sealed.values()),
@@ -173,7 +176,7 @@ def shed_garbage(shard: Shard, index: int) -> None:
     with shard.in_background():
         seal_due_tables(shard)
         free_dropped(shard)
-        live = count_rows(shard).compressed + limits_of(shard).hot_bytes
+        live = count_rows(shard).compressed + limits_of(shard).hot_bytes + held_bytes(shard)
     live += sum(n for name, n in held_by_class(shard).items() if not CLASSES[name].is_in_vault)
     archived = shard.local(Archived)
     if archived.manifest.snapshot_bytes > 2 * live and not archived.is_shrinking:

@@ -82,6 +82,8 @@ class Gauge:
     """The part of that which history pays for."""
     ids: int = 0
     """Of compacted messages."""
+    for_bridges: int = 0
+    """The part of `reserved` that waits for bridges. If no share is unused, it takes the margin."""
 
     def lasting(self) -> int:
         """History and the floor. Nothing else can cause a cut."""
@@ -89,7 +91,7 @@ class Gauge:
 
     def room(self) -> int:
         """For lasting data. Uploads get no other class's share, or its use would cause a cut."""
-        classes = max(self.shares + self.overdraft, self.reserved - self.cached)
+        classes = max(self.shares + self.overdraft, self.reserved - self.cached - self.for_bridges)
         taken = classes + self.working + self.outage + self._overhang(self.largest_snapshot)
         return max(self.kept_room, int(ALL_FULL * self.space) - taken) - self.charged
 
@@ -115,7 +117,8 @@ class Gauge:
 
     def undivided(self) -> "Gauge":
         """With nothing set aside: the classes count for what they hold."""
-        shares = self.reserved - self.cached + int((ALL_FULL - UNDIVIDED_FULL) * self.space)
+        held = self.reserved - self.cached - self.for_bridges
+        shares = held + int((ALL_FULL - UNDIVIDED_FULL) * self.space)
         return replace(
             self,
             shares=min(shares, self.shares + self.working + self.outage),

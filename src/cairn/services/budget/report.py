@@ -16,6 +16,7 @@ from cairn.rooms.compaction.growth import frozen_rooms
 from cairn.rooms.compaction.retention import RoomRule, list_rules
 from cairn.rooms.compaction.surveying import newest_cut_ms
 from cairn.runtime.clock import now_ms
+from cairn.services.bridges.front.report import bridge_warnings
 from cairn.services.budget import forecast
 from cairn.services.budget.declaring import disagreements, share_setting
 from cairn.services.budget.freeing import read_nearly_frozen
@@ -132,6 +133,7 @@ async def budget_report(front: Front) -> BudgetReport:
             f"being dropped: {sum(each.count for each in drops)} so far. Those devices may lack "
             "room keys. Raise that share, or sign out devices that are no longer used."
         )
+    report.warnings += await bridge_warnings(front)
     heaviest = max((size for each in meter.holdings for size in each.sizes), default=0)
     pool = meter.pool()
     if heaviest > max(0, NEARLY_FULL * pool.ceiling()) or pool.assurance() < inf:

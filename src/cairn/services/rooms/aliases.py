@@ -19,6 +19,8 @@ from cairn.rooms.actions.sending import state_content
 from cairn.services.accounts.allowance import Allowances
 from cairn.services.accounts.authenticator import Requester
 from cairn.services.accounts.state_allowance import charge_state
+from cairn.services.bridges.front.asking import ask_for_alias
+from cairn.services.bridges.front.registry import bridges_of
 
 MAX_NEW_CANONICAL_ALIASES = 100
 
@@ -33,15 +35,19 @@ async def resolve_alias(front: Front, alias: str) -> Resolved:
         uri = endpoint("v1/query/directory", query={"room_alias": alias})
         found = await remote(front).call(server_of(alias), "GET", uri, Resolved)
         return Resolved(found.room_id, list(dict.fromkeys([server_of(alias), *found.servers])))
-    room_id = (await _existing(front, alias)).room_id
+    known = await front.cluster.call(aliases.read_alias, alias)
+    if known is None:
+        await ask_for_alias(front, alias)
+    room_id = (known or await _existing(front, alias)).room_id
     return Resolved(room_id, await front.cluster.call(aliases.servers_in, room_id))
 
 
 async def create_alias(front: Front, requester: Requester, alias: str, room_id: str) -> None:
     if not front.is_local(checked_alias(alias)):
         raise invalid_param("The alias belongs to another server")
+    (await bridges_of(front)).check_alias(alias, requester.bridge)
     standing = await front.cluster.call(aliases.standing_in, room_id, requester.user_id)
-    if standing is None or not (standing.is_member or requester.is_admin):
+    if standing is None or not (standing.is_member or requester.is_admin or requester.bridge):
         raise forbidden("You must be in a room to give it an alias")
     allowances = front.service(Allowances)
     size = ROW_COST * (2 * len((alias + room_id).encode()) + len(requester.user_id))
@@ -51,12 +57,15 @@ async def create_alias(front: Front, requester: Requester, alias: str, room_id: 
     ):
         raise MatrixError(409, "M_UNKNOWN", f"The alias {alias} is taken")
     if allowances.is_on:
-        await front.cluster.call(charge_state, requester.user_id, size)
+        await front.cluster.call(charge_state, allowances.payer_of(requester.user_id), size)
 
 
 async def delete_alias(front: Front, requester: Requester, alias: str) -> None:
     found = await _existing(front, checked_alias(alias))
-    if found.creator != requester.user_id and not requester.is_admin:
+    is_bridges = requester.bridge is not None and alias in requester.bridge.aliases
+    if not requester.is_admin:
+        (await bridges_of(front)).check_alias(alias, requester.bridge if is_bridges else None)
+    if found.creator != requester.user_id and not (requester.is_admin or is_bridges):
         standing = await front.cluster.call(aliases.standing_in, found.room_id, requester.user_id)
         if standing is None or not standing.may_curate:
             raise forbidden("You may not delete this alias")

@@ -7,7 +7,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from cairn.accounts.users import read_account
+from cairn.accounts.bridges import Bridge
 from cairn.cluster.front import Front
 from cairn.protocol import names
 from cairn.protocol.auth import check_against_state
@@ -37,8 +37,10 @@ from cairn.rooms.actions.founding import (
 from cairn.runtime.clock import now_ms
 from cairn.services.accounts.allowance import EVENT_BYTES, Allowances
 from cairn.services.accounts.invite_blocking import refuse_blocked_invite
-from cairn.services.accounts.limits import INVITE, Limiter
+from cairn.services.accounts.limits import INVITE, limit_with_debt
 from cairn.services.accounts.profiles import member_profile
+from cairn.services.bridges.front.asking import can_be_invited
+from cairn.services.bridges.front.registry import bridges_of
 from cairn.services.rooms.aliases import check_first_aliases, checked_alias
 from cairn.services.rooms.first_invites import invite_all
 from cairn.services.rooms.membership import note_join
@@ -74,7 +76,9 @@ class NewRoom(Struct):
     power_level_content_override: JsonObject = {}
 
 
-async def create_room(front: Front, creator: str, wish: NewRoom) -> str:
+async def create_room(
+    front: Front, creator: str, wish: NewRoom, bridge: Bridge | None = None
+) -> str:
     default = front.settings.of(RoomSettings).default_version
     version = room_version(default if wish.room_version is None else wish.room_version)
     _check_limits(wish)
@@ -85,6 +89,7 @@ async def create_room(front: Front, creator: str, wish: NewRoom) -> str:
         alias = checked_alias(f"#{wish.room_alias_name}:{front.server_name}")
         if ":" in wish.room_alias_name:
             raise invalid_param("room_alias_name cannot contain a colon")
+        (await bridges_of(front)).check_alias(alias, bridge)
     content = dict(wish.creation_content)
     peers = wish.invite if wish.preset == "trusted_private_chat" else []
     if version.privileged_creators and peers:
@@ -95,7 +100,7 @@ async def create_room(front: Front, creator: str, wish: NewRoom) -> str:
     check_first_aliases(state.get((CANONICAL_ALIAS, ""), {}), alias)
     invitees = list(dict.fromkeys(wish.invite))
     state |= await _local_invites(front, creator, invitees, wish.is_direct)
-    _pay_for_invites(front, creator, len(invitees))
+    limit_with_debt(front, INVITE, creator, len(invitees))
     invitees = [invitee for invitee in invitees if (names.MEMBER, invitee) not in state]
     opening = Opening(Inviter(creator, wish.is_direct), invitees, wish.visibility == "public")
     room_id = await start_room(front, creator, version, content, state, alias, opening)
@@ -111,7 +116,7 @@ async def _local_invites(
     async def content_for(invitee: str) -> JsonObject:
         if invitee == creator:
             raise forbidden("You cannot invite yourself")
-        if await front.cluster.call(read_account, invitee) is None:
+        if not await can_be_invited(front, invitee):
             raise not_found(f"There is no user {invitee}")
         await refuse_blocked_invite(front, creator, invitee)
         profile = await member_profile(front, invitee)
@@ -121,14 +126,6 @@ async def _local_invites(
     ours = list(filter(front.is_local, invitees))
     contents = await asyncio.gather(*map(content_for, ours))
     return {(names.MEMBER, each): content for each, content in zip(ours, contents, strict=True)}
-
-
-def _pay_for_invites(front: Front, creator: str, count: int) -> None:
-    """Those past a burst are a debt, for which the creator's next invite waits."""
-    if count:
-        limiter, at_once = front.service(Limiter), min(count, INVITE.burst)
-        limiter.spend(INVITE, creator, at_once)
-        limiter.spend(INVITE, creator, count - at_once, may_owe=True)
 
 
 async def start_room(

@@ -14,6 +14,8 @@ from cairn.rooms.actions.aliases import standing_in
 from cairn.rooms.actions.listings import Search, rank_published, set_published, summarise_published
 from cairn.services.accounts.authenticator import Requester
 from cairn.services.accounts.scatter import scatter
+from cairn.services.bridges.front.registry import bridges_of
+from cairn.services.bridges.shard.directory import rank_listed, summarise_listed
 
 MAX_PAGE = 500
 _UNLISTED = frozenset({"room_version", "encryption", "allowed_room_ids"})
@@ -33,6 +35,8 @@ class Listing(Struct, omit_defaults=True):
     limit: int = 0
     since: str | None = None
     filter: Search | None = None
+    include_all_networks: bool = False
+    third_party_instance_id: str | None = None
 
 
 async def list_rooms(front: Front, listing: Listing, for_peer: bool = False) -> JsonObject:
@@ -41,9 +45,19 @@ async def list_rooms(front: Front, listing: Listing, for_peer: bool = False) -> 
         raise invalid_param("since or limit is not valid")
     limit = min(listing.limit or MAX_PAGE, MAX_PAGE)
     search, end = listing.filter or Search(), start + limit
-    shares = await front.cluster.call_all(rank_published, search, end, for_peer)
+    instance, shares, summarise = listing.third_party_instance_id, [], summarise_published
+    if instance is not None and listing.include_all_networks:
+        raise invalid_param("third_party_instance_id cannot go with include_all_networks")
+    if instance is None:
+        shares = await front.cluster.call_all(rank_published, search, end, for_peer)
+    wants_bridges = not for_peer and (instance is not None or listing.include_all_networks)
+    if wants_bridges and (await bridges_of(front)).by_id:
+        bridge_id, _, network = (instance or "").partition("|")
+        wanted = None if instance is None else (bridge_id, network)
+        shares += await front.cluster.call_all(rank_listed, search, end, wanted)
+        summarise = summarise_listed
     ranks = sorted(rank for _, share in shares for rank in share)[start:end]
-    parts = await scatter(front, summarise_published, [room_id for _, room_id in ranks])
+    parts = await scatter(front, summarise, [room_id for _, room_id in ranks])
     found = {room.room_id: room for part in parts for room in part}
     rooms = [_listed(msgspec.to_builtins(found[r])) for _, r in ranks if r in found]
     total = sum(count for count, _ in shares)

@@ -5,7 +5,6 @@ from collections.abc import Sequence
 from cairn.accounts.joins import begin_join
 from cairn.accounts.memberships import PENDING, Membership, membership_in, rooms_of
 from cairn.accounts.profiles import MEMBER_FIELDS, read_profile
-from cairn.accounts.users import read_account
 from cairn.cluster.front import Front
 from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
@@ -18,6 +17,7 @@ from cairn.rooms.actions.members import Elsewhere, NeedsRooms
 from cairn.services.accounts.allowance import Allowances
 from cairn.services.accounts.invite_blocking import refuse_blocked_invite
 from cairn.services.accounts.profiles import member_fields, member_profile
+from cairn.services.bridges.front.asking import can_be_invited
 from cairn.services.membership.front.driver import change_by_handshake
 from cairn.services.membership.front.invites import invite_remote
 
@@ -51,7 +51,7 @@ async def change_membership(
             content = await _with_profile(front, sender, member_fields(stored), content)
         return await _change_own(front, sender, room_id, content, via, known)
     if shows_profile:
-        if await front.cluster.call(read_account, target) is None:
+        if not await can_be_invited(front, target):
             raise not_found(f"There is no user {target}")
         if membership == "invite":
             await refuse_blocked_invite(front, sender, target)

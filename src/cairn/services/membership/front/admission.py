@@ -7,7 +7,6 @@ from typing import Any
 import orjson
 
 from cairn.accounts.memberships import admit_invite, remote_membership
-from cairn.accounts.users import read_account
 from cairn.cluster.front import Front
 from cairn.cluster.shard.budget_classes import INVITES
 from cairn.federation.serve.front.history import History, stream_object
@@ -24,6 +23,7 @@ from cairn.protocol.versions import ROOM_VERSIONS, RoomVersion
 from cairn.rooms.serving.state_reads import WholeState
 from cairn.services.accounts.invite_blocking import refuse_blocked_invite
 from cairn.services.accounts.limits import Rate, limit_rate
+from cairn.services.bridges.front.asking import can_be_invited
 from cairn.services.membership.front.previews import verified_preview
 from cairn.services.membership.front.retries import hasten_invite
 from cairn.services.membership.shard import admission
@@ -123,7 +123,7 @@ async def accept_invite(
     invitee, call = invite.state_key, front.cluster.call
     if not is_user_id(invitee) or not front.is_local(invitee):
         raise invalid_param("The invite is not for a user of this server")
-    if await call(read_account, invitee) is None:
+    if not await can_be_invited(front, invitee):
         raise forbidden("There is no such user")
     await refuse_blocked_invite(front, invite.sender, invitee)
     payer = await front.service(Strangers).payer(invite.sender, INVITES)

@@ -1,0 +1,1 @@
+"""Bridges and other application services. See `docs/bridges.md`."""

@@ -1,0 +1,1 @@
+"""What shards keep for bridges: registrations, puppets, and the queue of each."""
