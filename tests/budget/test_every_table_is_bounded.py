@@ -13,21 +13,21 @@ OURS = [table for number, table in TABLES.items() if number not in OF_TESTS]
 
 FIXED = """5 6 22 54 56 1521
 123 131 134 142 148 154 158 159 160 168 172 175 185 186 201 203 213 217 240 241
-242 243 256 340 530 531 554 590 68 800 1051 1152 1384 2180"""
+242 243 256 340 530 531 554 590 68 800 1051 1152 1384 2180 2770"""
 """A fixed number of rows on a shard, or none is added any more."""
 BY_OPERATOR = """55 115 116 124 171 191 202 216 226 232 236 237 239 247 248 591 592 593 594 595 596
 710 711 712 910 911 1150 1151 1204 1205 1380 1381 1382 1383 1501 1540 1541 1542
-2166 2167 2168 2280 2281"""
+2166 2167 2168 2280 2281 2772 2776"""
 """Only an operator, an admin, a restore or an import adds rows."""
 ONE_EACH = """1522 3 10 11 20 21 50 51 64 65 76 77 83 90 101 106 110 121 138 153 157
 2101 2103 2104
 167 169 170 184 194 195 207 1600 1642 1700
 208 210 211 214 215 224 227 230 341 550 551 555 680 1000 1050 1200 1320 1560 1563
-2165 2169 2520"""
+2165 2169 2520 2771 2775 2777"""
 """A small row or two for each room, account, device, blob or server that is counted elsewhere."""
-FLOODED_APART = "2 1520 2100 2640 2641 2642"
+FLOODED_APART = "2 1520 2100 2640 2641 2642 2773 2774"
 """In `test_floods_that_pass`, `test_cuts_that_would_grow`, `test_skeletons`,
-`test_compacted_ids` and `test_redactions_behind_a_cut`."""
+`test_compacted_ids`, `test_redactions_behind_a_cut` and `test_bridge_faults`."""
 
 
 def test_every_table_has_a_flood_or_is_listed_with_its_reason():

@@ -15,14 +15,20 @@ import tempfile
 from pathlib import Path
 
 from sim.servers.authority import Authority
-from tests.endpoints import account_cases, federation_cases, room_cases, signon_cases
+from tests.endpoints import account_cases, bridge_cases, federation_cases, room_cases, signon_cases
 from tests.endpoints.meter import Meter
 from tests.endpoints.world import World
 from tests.rigs.cairn import running_cairn
 from tests.signon.steps import counterparts
 
 # Accounts come last, since a new display name adds an event to every room.
-CASES = [*room_cases.CASES, *federation_cases.CASES, *signon_cases.CASES, *account_cases.CASES]
+CASES = [
+    *room_cases.CASES,
+    *federation_cases.CASES,
+    *signon_cases.CASES,
+    *account_cases.CASES,
+    *bridge_cases.CASES,
+]
 SETTINGS = {
     "processes.fronts": "1",
     "processes.shard_workers": "1",

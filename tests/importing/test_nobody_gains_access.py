@@ -65,7 +65,7 @@ def test_names_that_synapse_reserved_cannot_be_registered(world, way):
     shutdown = {"new_room_user_id": f"@warden:{name}", "purge": False}
     ada.ok("DELETE", f"{ADMIN}/rooms/{q(ada.room())}", shutdown)
 
-    cairn = synapse.move("bridges")
+    cairn = synapse.move()
 
     def register(username):
         wish = {"username": username, "password": "mine", "auth": {"type": "m.login.dummy"}}

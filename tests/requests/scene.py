@@ -47,6 +47,7 @@ class Scene:
     def __init__(self, server):
         self.home, self.port, name = Home(server.data), server.port, secrets.token_hex(8)
         self.tokens, self.secret = {"admin": operator_token(server)}, server.shared_secret.encode()
+        self.tokens["bridge"] = name
         self.names = {"server": server.server_name, "name": name, "password": PASSWORD}
         self.names |= {
             "alias": f"#{name}:{server.server_name}",

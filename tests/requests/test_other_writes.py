@@ -23,6 +23,7 @@ ONLY_READ = [
     "/_cairn/admin/v1/fragments/verify",
     "/_cairn/admin/v1/rooms/ROOM/verify",
     "/_matrix/client/unstable/org.matrix.simplified_msc3575/sync",
+    "/_matrix/client/v1/appservice/ID/ping",
     "/_matrix/client/v3/keys/query",
     "/_matrix/client/v3/publicRooms",
     "/_matrix/client/v3/user_directory/search",

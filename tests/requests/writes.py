@@ -292,4 +292,24 @@ BY_ADMINS = [
     Write(f"admin: POST {SYNAPSE}/purge_media_cache?before_ts=1000000000000"),
 ]
 
-WRITES = [*IN_ROOMS, *SETTINGS, *SESSIONS, *KEYS, *MEDIA, *BY_ADMINS]
+ADD_BRIDGE = (
+    f'admin: POST {CAIRN}/bridges {{"id":"irc","url":null,"as_token":"$name","hs_token":"hs",'
+    '"sender_localpart":"irc","namespaces":{"users":[{"regex":"@irc_","exclusive":true}]}}'
+)
+AS_BOT = "bridge: GET /account/whoami"
+BY_BRIDGES = [
+    *both(ADD_BRIDGE, f"admin: DELETE {CAIRN}/bridges/irc", AS_BOT),
+    toggle(
+        'bridge: PUT /directory/list/appservice/$name/$room {"visibility":"%"}',
+        'POST /publicRooms {"third_party_instance_id":"irc|$name"}',
+        ADD_BRIDGE,
+        ("public", "private"),
+    ),
+    Write(
+        'bridge: POST /register {"type":"m.login.application_service","username":"irc_$name"}',
+        read="bridge: GET /account/whoami?user_id=@irc_$name:$server",
+        before=ADD_BRIDGE,
+    ),
+]
+
+WRITES = [*IN_ROOMS, *SETTINGS, *SESSIONS, *KEYS, *MEDIA, *BY_ADMINS, *BY_BRIDGES]

@@ -14,6 +14,7 @@ from cairn.importing.synapse.accounts import (
     MEMBERSHIP_PART,
     RENAMING_PART,
 )
+from cairn.importing.synapse.bridges import copy_registrations, copy_unsent
 from cairn.importing.synapse.catching_up import (
     catch_up,
     clear_way_for_events,
@@ -96,6 +97,7 @@ async def copy_everything(
     if live:
         await index_positions(database)
     if not progress.is_copied:
+        await copy_registrations(copier)
         await copy_parts(*ACCOUNT_PARTS)
         await copier.writer.await_posts()  # Accounts tell every shard of erasures.
         begin_stage("events", progress.events, lambda: progress.copied_events)
@@ -143,3 +145,4 @@ async def copy_last_moments(copier: Copier) -> None:
     await copier.open_shards()
     await copier.writer.await_posts()
     await start_pushers(copier)
+    await copy_unsent(copier)

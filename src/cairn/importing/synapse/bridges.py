@@ -7,6 +7,7 @@ import msgspec
 from cairn.accounts.bridges import FROM_LEVEL, Bridge, Registry
 from cairn.accounts.to_device import ORDINARY_BYTES
 from cairn.cluster.deployment.home import SetupError
+from cairn.cluster.shard.budget_classes import DAY_MS
 from cairn.importing.shard.bridges import copy_bridges, copy_puppets, queue_unsent, render_unsent
 from cairn.importing.synapse.copier import Copier
 from cairn.importing.synapse.losses import MOST_UNSENT
@@ -21,6 +22,9 @@ from cairn.services.bridges.shard.telling import to_device_item
 
 _CLIENT_FIELDS = "type", "sender", "content", "state_key", "origin_server_ts", "redacts"
 _STRIPPED_STATE = "invite_room_state", "knock_room_state"
+
+_PUPPETS = """SELECT name, appservice_id FROM users
+WHERE appservice_id IS NOT NULL AND creation_ts >= %(since)s"""
 
 _TRANSACTIONS = """SELECT txn_id, event_ids FROM application_services_txns WHERE as_id = %(bridge)s
 ORDER BY txn_id DESC LIMIT %(most)s"""
@@ -53,8 +57,11 @@ AND (user_id = %(bot)s OR user_id IN (SELECT name FROM users WHERE appservice_id
 ORDER BY stream_id"""
 
 
-async def copy_registrations(copier: Copier) -> None:
-    """First of all, so that puppets weigh as one member while history is copied."""
+async def copy_registrations(copier: Copier, is_repeat: bool = False) -> None:
+    """First of all, so that puppets weigh as one member while history is copied.
+
+    A repeat runs while writes are held, so it reads only the users who are new since then.
+    """
     database, writer, cluster = copier.database, copier.writer, copier.writer.cluster
     if cluster.view.level < FROM_LEVEL:
         if copier.config.bridges:
@@ -62,15 +69,19 @@ async def copy_registrations(copier: Copier) -> None:
                 "Synapse has bridges. Run cairn upgrade finalize on this cluster first."
             )
         return
-    wanted = [msgspec.structs.replace(each, added_ms=now_ms()) for each in copier.config.bridges]
+    stored = await cluster.call(registrations, HOME)
+    if is_repeat and not (stored or copier.config.bridges):
+        return
+    first_ms = stored[0].added_ms if stored else now_ms()
+    wanted = [msgspec.structs.replace(each, added_ms=first_ms) for each in copier.config.bridges]
     registry = Registry(wanted)
     listed, puppets = defaultdict(list), defaultdict(list)
     query = "SELECT appservice_id, network_id, room_id FROM appservice_room_list"
     for bridge_id, network, room_id in await database.rows(query):
         if bridge_id in registry.by_id:
             listed[cluster.shard_of(room_id)].append((bridge_id, network, room_id))
-    query = "SELECT name, appservice_id FROM users WHERE appservice_id IS NOT NULL"
-    for user_id, bridge_id in await database.rows(query):
+    since_s = (first_ms - DAY_MS) // 1000 if is_repeat and stored else 0
+    for user_id, bridge_id in await database.rows(_PUPPETS, since=since_s):
         if registry.owner_of(user_id) is None:
             puppets[cluster.shard_of(user_id)].append((user_id, bridge_id))
 
@@ -79,13 +90,13 @@ async def copy_registrations(copier: Copier) -> None:
         for batch in in_batches(puppets[index]):
             await writer.write(copy_puppets, index, batch)
 
-    if wanted or puppets or await cluster.call(registrations, HOME):
+    if wanted or puppets or stored:
         await several_at_once(range(cluster.shard_count), copy_to)
 
 
 async def copy_unsent(copier: Copier) -> None:
     """Once Synapse has stopped writing. Doing this again replaces it."""
-    await copy_registrations(copier)
+    await copy_registrations(copier, is_repeat=True)
     for bridge in Registry(copier.config.bridges).listeners:
         await _copy_queue(copier, bridge)
 

@@ -119,7 +119,7 @@ _IN_SETTINGS: dict[str, tuple[Callable[[SynapseConfig], int], str]] = {
     "bridges": (
         lambda config: len(config.setting("app_service_config_files") or ()) - len(config.bridges),
         "bridges whose registration files are missing or cannot be used here. They stop until you "
-        "run cairn bridge add, and lose what Synapse had not sent. Their users and rooms are copied",
+        "run cairn bridge add, and lose what Synapse had not sent. Their users and rooms stay",
     ),
     "modules": (
         lambda config: len(config.setting("modules") or ()),

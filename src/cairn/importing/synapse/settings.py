@@ -26,10 +26,10 @@ trusted_key_servers use_presence
 """
 _USED_BY_THE_COPY = """
 database databases media_storage_providers media_store_path old_signing_keys password_config
-server_name signing_key signing_key_path
+server_name signing_key signing_key_path app_service_config_files
 """
 _NAMED_AS_LOSSES = """
-account_validity app_service_config_files federation_domain_whitelist jwt_config modules
+account_validity federation_domain_whitelist jwt_config modules
 password_providers retention
 """
 _OF_THE_PROCESS = """

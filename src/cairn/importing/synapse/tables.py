@@ -17,6 +17,8 @@ registration_tokens remote_media_cache room_account_data room_aliases room_ban_r
 room_memberships room_reports room_tags room_tags_revisions rooms server_keys_json
 server_signature_keys state_group_edges state_groups_state user_filters user_reports users
 users_pending_deactivation user_external_ids instance_map scheduled_tasks
+application_services_state application_services_txns appservice_room_list
+appservice_stream_position
 """
 
 IS_USABLE_ADDRESS = "(medium = 'email' AND address = lower(address))"
@@ -40,7 +42,7 @@ HELD_TABLES = {
 """Kept unused beside each account. With the condition that picks a user's rows."""
 
 _LOST = """
-application_services_state application_services_txns appservice_room_list event_expiry
+event_expiry
 ratelimit_override room_retention sticky_events thread_subscriptions
 """
 """`losses` counts these."""
@@ -59,7 +61,7 @@ msc4242_state_dag_forward_extremities
 """Indexes of what is copied."""
 
 _DROPPED = """
-applied_module_schemas applied_schema_deltas appservice_stream_position background_updates
+applied_module_schemas applied_schema_deltas background_updates
 cache_invalidation_stream_by_instance delayed_events_stream_pos deleted_pushers
 destination_rooms_sticky_events_backlog device_auth_providers
 device_lists_changes_in_room_max_pruned_stream_id device_lists_outbound_last_success

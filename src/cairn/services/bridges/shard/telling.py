@@ -10,11 +10,12 @@ from msgspec import Raw
 from cairn.accounts.bridges import Bridge, Registered, bridge_behind, registry_of
 from cairn.accounts.memberships import ON_REMOTE_CHANGE, PENDING, Membership, event_of
 from cairn.accounts.one_time_keys import ON_CLAIM, stock_of
-from cairn.accounts.to_device import FORWARDERS, ORDINARY_BYTES
+from cairn.accounts.to_device import FORWARDERS, ON_SYNCING, ORDINARY_BYTES
 from cairn.cluster.outbox import post
 from cairn.cluster.restores import unused_from
 from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.tables import Keep, Records, Retention
 from cairn.protocol.canonical import JsonObject, decode_json
 from cairn.protocol.client_format import client_json
 from cairn.protocol.identifiers import server_of
@@ -46,6 +47,8 @@ from cairn.services.bridges.shard.queue import (
     enqueue_membership,
     redact_queued,
 )
+
+SYNCING = Records(2777, "puppets that sync", bool, Retention(Keep.FLOOR, "At most a row a puppet."))
 
 _encode = msgspec.json.Encoder().encode
 
@@ -182,7 +185,13 @@ def _forward_message(shard: Shard, user_id: str, device_id: str, event: bytes) -
         return False
     post(shard, enqueue, bridge.id, to_device_item(user_id, device_id, event))
     _tell_of_stock(shard, user_id, device_id)  # A restore empties it with no claim.
-    return bridge.registration.wants_keys
+    return bridge.registration.wants_keys and not SYNCING.get(shard, user_id)
+
+
+def _note_syncing(shard: Shard, user_id: str) -> None:
+    """A registration may ask for keys in transactions though its bridge reads them from `/sync`."""
+    if _puppeteer(shard, user_id) and not SYNCING.get(shard, user_id):
+        SYNCING.put(shard, user_id, value=True)
 
 
 def _tell_of_stock(shard: Shard, user_id: str, device_id: str) -> None:
@@ -198,4 +207,5 @@ INDEXERS.gap_filled.indexers.append(_tell_of_late_event)
 INDEXERS.redacted.indexers.append(_empty_queued_copies)
 ON_REMOTE_CHANGE.append(_tell_of_remote_membership)
 ON_CLAIM.append(_tell_of_stock)
+ON_SYNCING.append(_note_syncing)
 FORWARDERS.append(_forward_message)
