@@ -54,9 +54,7 @@ async def main(url, server_name, file, port, mode):
     await machine.load()
     await machine.share_keys()
     await machine.generate_recovery_key()
-    if is_pushed:
-        await machine.generate_recovery_key()  # With the bridge's token, that needs no password.
-    else:
+    if not is_pushed:
         client.start(None)
 
     @service.matrix_event_handler
@@ -66,7 +64,8 @@ async def main(url, server_name, file, port, mode):
             await puppet.get_state(event.room_id)
         elif event.type == EventType.ROOM_ENCRYPTED and event.sender != puppet.mxid:
             room, session = event.room_id, event.content.session_id
-            await machine.wait_for_session(room, session, timeout=60)
+            if not await store.has_group_session(room, session):
+                await machine.wait_for_session(room, session, timeout=60)
             heard = (await machine.decrypt_megolm_event(event)).content.body
             await store.remove_outbound_group_session(room)
             await machine.share_group_session(room, [event.sender])

@@ -7,7 +7,7 @@ import pytest
 
 from tests.bridges.scripted import BY_BRIDGE, Puppet, ScriptedBridge
 from tests.operations.watching import operator_token
-from tests.rigs.basics import q, until
+from tests.rigs.basics import b64, q, until
 from tests.rigs.members import Member, text
 from tests.rigs.servers import World
 from tests.rigs.web import call
@@ -297,6 +297,15 @@ def test_a_puppets_device_gets_its_keys_in_transactions(ada, add):
     assert device.sync()["to_device"]["events"] == [message]  # It has shown that it syncs.
     bob.ok("DELETE", "/devices/PHONE")
     assert ada.devices_of(bob.id) == []
+
+
+def test_a_bridge_replaces_cross_signing_keys_with_no_password(ada, add):
+    bot = add().bot
+    for key in (b64(secrets.token_bytes(32)) for _ in range(2)):
+        master = {"user_id": bot.id, "usage": ["master"], "keys": {f"ed25519:{key}": key}}
+        bot.ok("POST", "/keys/device_signing/upload", {"master_key": master})
+        found = ada.ok("POST", "/keys/query", {"device_keys": {bot.id: []}})
+        assert found["master_keys"][bot.id]["keys"] == master["keys"]
 
 
 def test_rate_limits_spare_the_bot_and_an_unlimited_bridge(add):

@@ -12,7 +12,7 @@ from sim.servers.ports import free_port
 from sim.servers.processes import environment
 from tests.bridges.scripted import ScriptedBridge
 from tests.real_clients.nio_device import NioDevice
-from tests.rigs.basics import need, q, until
+from tests.rigs.basics import need, until
 from tests.rigs.members import PASSWORD, Member
 from tests.rigs.moving_in import OldServer
 
@@ -96,7 +96,7 @@ def bodies(member, room):
     return [each["content"]["body"] for each in member.history(room) if "body" in each["content"]]
 
 
-def open_channel(ada, bot, irc):
+def open_channel(ada, irc):
     """What its owner tells heisenbridge. Gives the channel's room."""
     known = set()
 
@@ -106,7 +106,7 @@ def open_channel(ada, bot, irc):
 
     def accept_invite():
         def new_rooms():
-            return ada.sync(fresh=True).get("rooms", {}).get("invite", {}).keys() - known
+            return ada.sync().get("rooms", {}).get("invite", {}).keys() - known
 
         known.add(room := need(until(new_rooms, 60), "an invite").pop())
         ada.join(room)
@@ -119,21 +119,18 @@ def open_channel(ada, bot, irc):
     tell(network := accept_invite(), "CONNECT", "Hello")
     ada.say(network, "JOIN #talk")
     channel = accept_invite()
-    need(
-        until(lambda: len(ada.ok("GET", f"/rooms/{q(channel)}/joined_members")["joined"]) > 2, 60),
-        bot,
-    )
+    need(until(lambda: str(irc.heard).count("JOIN :#talk") == 2, 60), "its join on IRC")
     return channel
 
 
-def test_heisenbridge_relays_through_a_move_in_and_a_killed_node(world):
+def test_heisenbridge_relays_through_a_move_in_a_killed_node_and_a_move(world):
     port, file, irc = free_port(), world.root / "heisenbridge.yaml", IrcUser(world)
     program = TOOLS / "heisenbridge/bin/python", "-m", "heisenbridge", "-c", file
     need(world.spawn(*program, "-p", port, "--generate").wait() == 0, "the registration")
     synapse = OldServer(world, app_service_config_files=[str(file)]).start()
     ada = Member(synapse, "ada")
     run(world, "heisenbridge", *program, "-v", "-o", ada.id, synapse.client_url)
-    room = open_channel(ada, f"@heisenbridge:{synapse.server_name}", irc)
+    room = open_channel(ada, irc)
     said = []
 
     def talk():
@@ -156,7 +153,15 @@ def test_heisenbridge_relays_through_a_move_in_and_a_killed_node(world):
     cairn.must("move", "start", "--from-synapse", synapse.config_file)
     cairn.must("move", "cutover")
     talk()
-    kill_owner(cairn, "heisenbridge")
+    victim = kill_owner(cairn, "heisenbridge")
+    talk()
+    check()
+    cairn.restart(victim)
+    new = world.up("new", "--shards", 4, "--budget", "10GB", standby=True).wait_up()
+    cairn.wait_ready()
+    cairn.must("move", "start", "--to", new.data)
+    talk()
+    cairn.must("move", "cutover")
     talk()
     check()
 
