@@ -33,4 +33,5 @@ def test_what_is_not_supported_is_not_taken_for_something_else(cairn):
     room = ada.ok("POST", "/createRoom", {})["room_id"]
     for path in ("state/org.example/key", "send/org.example/1"):
         assert ada.refusal("PUT", f"/rooms/{room}/{path}?org.matrix.msc4140.delay=9", {}) == refused
-    assert ada.refusal("POST", "/register", {"type": "m.login.application_service"}) == refused
+    as_bridge = {"type": "m.login.application_service"}
+    assert ada.refusal("POST", "/register", as_bridge) == (401, "M_UNKNOWN_TOKEN")

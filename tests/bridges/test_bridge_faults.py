@@ -77,17 +77,32 @@ def test_through_a_cut_and_a_restore(world):
     old.must("compact", "--room", room, "--keep-newest", 1, "--at-once")
     need("0" not in [each["content"].get("body") for each in ada.history(room)], "the cut")
     old.must("backup", "--to", world.backups)
+    lost = bridge.puppet("lost")
     bridge.take_again()
     for number in range(5):  # Their transactions' IDs belong to a future that is lost.
         ada.say(room, f"lost {number}")
         bridge.awaits(f"lost {number}")
     assert bridge.lines()[:151] == ["first", *map(str, range(150))]
 
-    bridge.server = world.restored(old)
+    bridge.server = lost.server = world.restored(old)
+    lost.join(room)
     bridge.puppet("new").join(room)
     bridge.bot.say(room, "restored")
     bridge.awaits("restored")
     assert not bridge.repeats_differ()
+
+
+def test_going_back_to_an_earlier_backup_revives_no_token(world):
+    ada, removed, [room] = bridged(world, old := world.cairn().start(), rooms=1)
+    removed.stop_taking()
+    ada.say(room)
+    earlier = old.json("backup", "--to", world.backups)["name"]
+    old.must("bridge", "remove", removed.id)
+    added = ScriptedBridge(world, old).add()
+    old.must("backup", "--to", world.backups)
+    added.server = removed.server = world.restored(old, "--at", earlier)
+    assert [each.bot.once("GET", "/account/whoami")[0] for each in (removed, added)] == [401, 200]
+    assert removed.add().queue()["waiting"] == 0
 
 
 def test_a_dead_bridge_loses_its_own_oldest_events_and_nothing_else(world):

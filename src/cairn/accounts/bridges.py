@@ -117,7 +117,10 @@ def _exclusive(reason: str) -> MatrixError:
 
 
 REGISTRATIONS = Records(
-    2770, "bridges' registrations", list[Registration], Retention(Keep.FLOOR, "One row a shard.")
+    2770,
+    "bridges' registrations",
+    list[Registration],
+    Retention(Keep.FLOOR, "One row a shard, and one more."),
 )
 PUPPETS = Records(2771, "puppets", str, Retention(Keep.FLOOR, "At most a row an account."))
 """By user: the bridge that made the account, or that owned its name until it was removed."""

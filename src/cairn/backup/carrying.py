@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from cairn.accounts import backups
 from cairn.accounts.account_data import GLOBAL, POSITIONS, SECRET_TYPES, read_account_data
+from cairn.accounts.bridges import PUPPETS, REGISTRATIONS
 from cairn.accounts.carried import CARRIED, Carried
 from cairn.accounts.cross_signing import SIGNING_KEYS, TRUST_QUOTA, TRUSTED
 from cairn.accounts.device_keys import DEVICE_KEYS, HIDDEN_KEYS
@@ -63,12 +64,13 @@ _REPLACED = [
     records.table
     for records in (
         *(ACCOUNTS, REOPENINGS, LOST_NAMES, LOCKED_OUT, CLAIMS, LINKS, TOKENS),
+        *(REGISTRATIONS, PUPPETS),
         *(DEVICES, RESTORES, LOST_KEYS),  # A device's session counts the restores before it.
         *(DEVICE_KEYS, HIDDEN_KEYS, STOCKS, KEYS, CLAIMED, SIGNING_KEYS, TRUSTED),
         *(backups.BACKUPS, backups.ROOM_KEYS, backups.DISCARDED, backups.LAST_VERSIONS),
     )
 ]
-_COMPARED = ACCOUNTS.table, LINKS.table, TOKENS.table
+_COMPARED = ACCOUNTS.table, LINKS.table, TOKENS.table, REGISTRATIONS.table
 """What lets anyone sign in or register."""
 
 _Change = tuple[Table, bytes, bytes | None]

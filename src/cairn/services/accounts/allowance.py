@@ -16,7 +16,7 @@ from cairn.runtime.errors import Unavailable
 from cairn.runtime.memory import MIB, MemoryClass
 from cairn.services.accounts.limits import LimitSettings
 from cairn.services.accounts.state_allowance import has_room_for_state, spend_on_join
-from cairn.services.bridges.front.registry import Bridges
+from cairn.services.bridges.front.registry import LastHeard
 
 SHARE, RENEWAL_DAYS = 0.05, 30
 """A member may write this part of the budget at once, and regains it over so many days."""
@@ -45,7 +45,7 @@ class Allowances:
         )
 
     def payer_of(self, user_id: str) -> str:
-        return self._front.service(Bridges).known.payer_of(user_id)
+        return self._front.service(LastHeard).registry.payer_of(user_id)
 
     async def count(self, user_id: str, size: int) -> None:
         """Bytes that we add to a request which has been let in. Only later ones can be refused."""

@@ -16,7 +16,8 @@ from cairn.protocol.errors import MatrixError, invalid_param
 from cairn.protocol.identifiers import is_user_id
 from cairn.services.accounts.tokens import hash_token, user_named_in
 
-MAX_REGISTRATION_BYTES = 64 << 10
+MAX_REGISTRATION_BYTES = 12 << 10
+"""A copy for each of 250 shards must fit in one step."""
 
 _Name = Annotated[str, Meta(min_length=1, max_length=255)]
 _TOKEN = re.compile(r"[!-~]([ -~]*[!-~])?")

@@ -11,12 +11,18 @@ from cairn.services.bridges.shard.registering import HOME, REGISTERED, registrat
 FOLLOW_REST_S = 0.25
 
 
+class LastHeard:
+    """The list as `Bridges` last heard it, which may lack a change that was just acknowledged."""
+
+    def __init__(self, front: Front) -> None:
+        self.registry = Registry()
+
+
 @standing
 class Bridges:
     def __init__(self, front: Front) -> None:
         self._front = front
-        self.known = Registry()
-        """As last heard. It may lack a change that has just been acknowledged."""
+        self._last = front.service(LastHeard)
         self.on_change: list[Callable[[], None]] = []
         self._must_follow = asyncio.Event()
         self._is_served = False
@@ -24,6 +30,10 @@ class Bridges:
         self._on_view()
         front.cluster.on_view.append(self._on_view)
         front.tasks.repeat(self._keep_following, FOLLOW_REST_S)
+
+    @property
+    def known(self) -> Registry:
+        return self._last.registry
 
     async def current(self) -> Registry:
         if self._is_served:
@@ -46,7 +56,7 @@ class Bridges:
 
     def _on_list(self, key: str, wanted: list[Registration], is_first: bool) -> None:
         if wanted != [each.registration for each in self.known.by_id.values()]:
-            self.known = Registry(wanted)
+            self._last.registry = Registry(wanted)
             for observer in self.on_change:
                 observer()
 

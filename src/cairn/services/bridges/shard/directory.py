@@ -1,5 +1,6 @@
 """The room directories that bridges keep for their networks."""
 
+from cairn.accounts.bridges import registry_of
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.subjects import Subject
@@ -36,8 +37,10 @@ def rank_listed(
     """Like `rank_published`. With no bridge and network, all that the main directory lacks."""
     listings = {}
     for key, _ in LISTED.table.under(shard, key_of(*(network or ()))):
-        room_id = parts_of(key, str, str, str)[2]
-        room = open_room(shard, room_id) if network or not PUBLISHED.get(shard, room_id) else None
+        bridge_id, _, room_id = parts_of(key, str, str, str)
+        is_wanted = network or not PUBLISHED.get(shard, room_id)
+        is_current = bridge_id in registry_of(shard).by_id
+        room = open_room(shard, room_id) if is_wanted and is_current else None
         if room is not None and room.is_joined:
             listings[room_id] = listing_of(room)
         shard.pause()

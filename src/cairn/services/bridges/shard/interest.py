@@ -1,5 +1,7 @@
 """Which bridges hear of a room: those with a user in it, or with its ID or one of its aliases."""
 
+from itertools import chain
+
 from cairn.accounts.bridges import Bridge, Registry, registry_of
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import parts_of
@@ -58,7 +60,17 @@ def follow_members(room: Room, changes: list[StateChange]) -> None:
         if change.new_membership == "join":
             found |= {b: user_id for b in bridges if b not in found and b.has_user(user_id)}
         elif change.old_membership == "join" and user_id in found.values():
-            rooms.pop(room.room_id)
+            for bridge in [each for each, member in found.items() if member == user_id]:
+                del found[bridge]
+                if member := _another_member(room, bridge, user_id):
+                    found[bridge] = member
+
+
+def _another_member(room: Room, bridge: Bridge, gone: str) -> str | None:
+    """Puppets' names sort together, so the search begins at the one who has left."""
+    server = room.shard.server_name
+    members = chain(room.members("join", server, gone), room.members("join", server))
+    return next((user_id for user_id, _ in members if bridge.has_user(user_id)), None)
 
 
 @on_alias_change

@@ -33,6 +33,10 @@ def assume(shard: Shard, user_id: str, bridge_id: str, device_id: str) -> Puppet
     bridge, account = registry_of(shard).by_id.get(bridge_id), ACCOUNTS.get(shard, user_id)
     if bridge is None or not bridge.has_user(user_id):
         raise forbidden(f"{user_id} is outside the namespaces of this bridge")
+    if account is None and last_restore(shard) and bridge.owns_user(user_id):
+        # The bridge may remember a registration that the restore has lost, and never repeat it.
+        create_puppet(shard, user_id, bridge_id, None)
+        account = ACCOUNTS.get(shard, user_id)
     if account is None or account.is_locked:
         raise forbidden(f"This bridge has not registered {user_id}")
     refuse_if_deactivated(shard, user_id)

@@ -16,7 +16,7 @@ from cairn.cluster.restores import unused_from
 from cairn.cluster.shard.ages import stamp_ms
 from cairn.cluster.shard.budget_classes import BRIDGES, ROW_COST
 from cairn.cluster.shard.import_phase import is_importing
-from cairn.cluster.shard.operations import operation
+from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, parts_of
 from cairn.cluster.subscriptions.hints import Hint
@@ -221,6 +221,14 @@ def discard(shard: Shard, bridge_id: str) -> None:
         INVITES.table.delete(shard, key)
         shard.pause()
     shard.local(_Memories).pop(bridge_id, None)
+
+
+@job(86_400.0, queue=HEADS.table)
+def discard_unwanted(shard: Shard) -> None:
+    """It is also a job, since a restore can take the list of bridges from a newer backup."""
+    for bridge_id in queued_here(shard):
+        if _listener(shard, bridge_id) is None:
+            discard(shard, bridge_id)
 
 
 def _stir(shard: Shard, bridge_id: str) -> None:

@@ -1,5 +1,7 @@
 """Adding and removing bridges. One shard decides, and gives every shard the new list."""
 
+from operator import attrgetter
+
 from msgspec.structs import replace
 
 from cairn.accounts.bridges import (
@@ -42,27 +44,24 @@ def add_bridge(shard: Shard, home: str, new: Registration) -> bool:
     """True if it replaces one with the same ID, whose queue it keeps."""
     if take_up_level(shard) < FROM_LEVEL:
         raise unfinalized()
-    known = {each.id: each for each in registrations(shard, home)}
+    known = _decided(shard)
     old = known.get(new.id)
-    known[new.id] = replace(new, added_ms=old.added_ms if old else now_ms())
+    known[new.id] = new = replace(new, added_ms=old.added_ms if old else now_ms())
     check_together(list(known.values()), shard.server_name)
-    _spread(shard, list(known.values()))
+    _decide(shard, known, new.id)
     return old is not None
 
 
 @command("bridges.remove")
 def remove_bridge(shard: Shard, home: str, bridge_id: str) -> None:
-    if bridge_id not in registry_of(shard).by_id:
-        raise no_such_bridge(bridge_id)
-    _spread(shard, [each for each in registrations(shard, home) if each.id != bridge_id])
+    known = _decided(shard)
+    if known.pop(bridge_id, None) is None:
+        raise not_found(f"No bridge has the ID {bridge_id}. See cairn bridge list")
+    _decide(shard, known, bridge_id)
 
 
 def unfinalized() -> MatrixError:
     return invalid_param("Bridges need the upgrade to be finished. Run cairn upgrade finalize")
-
-
-def no_such_bridge(bridge_id: str) -> MatrixError:
-    return not_found(f"No bridge has the ID {bridge_id}. See cairn bridge list")
 
 
 def check_together(wanted: list[Registration], server_name: str) -> None:
@@ -76,13 +75,16 @@ def check_together(wanted: list[Registration], server_name: str) -> None:
                 raise invalid_param(f"{one.id} and {other.id} have the same id or as_token")
 
 
-def _spread(shard: Shard, wanted: list[Registration]) -> None:
-    """This shard's own copy changes now, so that the next command builds on it."""
-    former = registrations(shard, HOME)
-    store_registrations(shard, wanted)
-    changed = [each for each in former if each not in wanted]
+def _decided(shard: Shard) -> dict[str, Registration]:
+    """The shard's own copy lags behind this, like any other."""
+    decided = REGISTRATIONS.get(shard, HOME)
+    return {each.id: each for each in (registrations(shard, HOME) if decided is None else decided)}
+
+
+def _decide(shard: Shard, known: dict[str, Registration], changed_id: str) -> None:
+    REGISTRATIONS.put(shard, HOME, value=list(known.values()))
     for index in range(shard.host.shard_count):
-        post(shard, adopt_registrations, index, None if index == shard.index else wanted, changed)
+        post(shard, adopt_registration, index, changed_id, known.get(changed_id))
 
 
 def store_registrations(shard: Shard, wanted: list[Registration]) -> None:
@@ -91,27 +93,21 @@ def store_registrations(shard: Shard, wanted: list[Registration]) -> None:
     REGISTERED.publish(shard, HOME, wanted, urgent=True)
 
 
-@operation("bridges.adopt_registrations", is_postable=True)
-def adopt_registrations(
-    shard: Shard, index: int, wanted: list[Registration] | None, former: list[Registration]
-) -> None:
-    """`former` have been changed or removed. Their puppets must go on weighing as one member."""
-    if wanted is not None:
-        store_registrations(shard, wanted)
-    registry = registry_of(shard)
-    for bridge in registry.by_id.values():
-        is_here = shard_of(bridge.bot, shard.host.shard_count) == index
-        if is_here and ACCOUNTS.get(shard, bridge.bot) is None:
-            open_account(shard, bridge.bot, Account(now_ms()), localpart_of(bridge.bot), None, True)
-    for bridge in Registry(former).by_id.values():
+@operation("bridges.adopt_registration", is_postable=True)
+def adopt_registration(shard: Shard, index: int, bridge_id: str, new: Registration | None) -> None:
+    """Puppets go on weighing as one member, even if the bridge gives up their names."""
+    if old := registry_of(shard).by_id.get(bridge_id):
         for key, account in ACCOUNTS.under(shard):
-            if not account.password_hash and bridge.owns_user(user_id := parts_of(key, str)[0]):
-                PUPPETS.put(shard, user_id, value=bridge.id)
+            if not account.password_hash and old.owns_user(user_id := parts_of(key, str)[0]):
+                PUPPETS.put(shard, user_id, value=bridge_id)
             shard.pause()
-        if bridge.id not in registry.by_id:
-            directory.unlist_all(shard, bridge.id)
-        if all(each.id != bridge.id for each in registry.listeners):
-            queue.discard(shard, bridge.id)
+    others = [each for each in registrations(shard, HOME) if each.id != bridge_id]
+    store_registrations(shard, sorted([*others, new] if new else others, key=attrgetter("id")))
+    if new is None:
+        directory.unlist_all(shard, bridge_id)
+    elif shard_of(new.bot, shard.host.shard_count) == index and not ACCOUNTS.get(shard, new.bot):
+        open_account(shard, new.bot, Account(now_ms()), localpart_of(new.bot), None, True)
+    queue.discard_unwanted(shard)
 
 
 @operation("bridges.members_among_puppets")

@@ -5,7 +5,6 @@ which they were acknowledged, whichever shards they happened on.
 """
 
 import msgspec
-from msgspec import Raw
 
 from cairn.accounts.bridges import Bridge, Registered, bridge_behind, registry_of
 from cairn.accounts.memberships import ON_REMOTE_CHANGE, PENDING, Membership, event_of
@@ -172,10 +171,9 @@ def _puppeteer(shard: Shard, user_id: str) -> Bridge | None:
 
 
 def to_device_item(user_id: str, device_id: str, event: bytes) -> Item:
-    fields = msgspec.json.decode(event, type=dict[str, Raw])
-    return Item(
-        Kind.TO_DEVICE, _encode({**fields, "to_user_id": user_id, "to_device_id": device_id})
-    )
+    """The event is not parsed, as its content may be nested to any depth."""
+    address = _encode({"to_user_id": user_id, "to_device_id": device_id})
+    return Item(Kind.TO_DEVICE, address[:-1] + b"," + event[1:])
 
 
 def _forward_message(shard: Shard, user_id: str, device_id: str, event: bytes) -> bool:
