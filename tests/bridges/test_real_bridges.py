@@ -141,7 +141,9 @@ def test_heisenbridge_relays_through_a_move_in_a_killed_node_and_a_move(world):
 
     def check():
         def from_irc():
-            return [body[4:] for body in bodies(ada, room) if body.startswith("irc ")]
+            """heisenbridge joins lines that come close together into one message."""
+            lines = "\n".join(bodies(ada, room)).splitlines()
+            return [line[4:] for line in lines if line.startswith("irc ")]
 
         until(lambda: irc.lines == said == from_irc(), 120, 0.5)
         assert irc.lines == said == from_irc()

@@ -113,6 +113,7 @@ async def test_nor_are_bytes_whose_report_failed():
         return 0
 
     reported, front = [], SimpleNamespace(cluster=SimpleNamespace(call=call), settings=Settings({}))
+    front.service = lambda kind: kind(front)
     allowances = allowance.Allowances(front)
     await allowances.spend("@eve:cairn.test", 5000, 0)
     with pytest.raises(Unavailable):
