@@ -96,7 +96,7 @@ def test_going_back_to_an_earlier_backup_revives_no_token(world):
     ada, removed, [room] = bridged(world, old := world.cairn().start(), rooms=1)
     removed.stop_taking()
     ada.say(room)
-    earlier = old.json("backup", "--to", world.backups)["name"]
+    earlier = old.json("backup", "--to", world.backups)["backup"]
     old.must("bridge", "remove", removed.id)
     added = ScriptedBridge(world, old).add()
     old.must("backup", "--to", world.backups)
