@@ -36,7 +36,7 @@ LATE_WATCHES = Records(
     2520,
     "lasting watches for loose extremities",
     int,
-    Retention(Keep.FLOOR, "At most a row for each server that was given a bridge."),
+    Retention(Keep.FLOOR, "At most a row for each server that was given a ladder."),
 )
 """By room and server: the `Watch.number` of the only one that goes on past `LOOKS`."""
 
