@@ -309,13 +309,15 @@ def test_a_bridge_replaces_cross_signing_keys_with_no_password(ada, add):
 
 
 def test_rate_limits_spare_the_bot_and_an_unlimited_bridge(add):
-    def joins_at_once(who):
-        return {who.ask("POST", f"/join/{q(room)}", {})[0] for _ in range(40)}
+    def first_refusal(who, tries):
+        """Each of the two fronts allows a burst of 20."""
+        statuses = (who.ask("POST", f"/join/{q(room)}", {})[0] for _ in range(tries))
+        return next((status for status in statuses if status != 200), None)
 
     limited, free = add(), add(rate_limited=False)
     room = limited.bot.room()
-    assert joins_at_once(limited.bot) == joins_at_once(free.puppet("a")) == {200}
-    assert joins_at_once(limited.puppet("a")) == {200, 429}
+    assert [first_refusal(who, 80) for who in (limited.bot, free.puppet("a"))] == [None, None]
+    assert first_refusal(limited.puppet("a"), 1000) == 429
     wishes = ({"type": BY_BRIDGE, "username": f"{limited.id}_{n}"} for n in range(150))
     assert {limited.bot.ask("POST", "/register", wish)[0] for wish in wishes} == {200}
 
