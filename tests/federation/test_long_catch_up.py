@@ -5,7 +5,6 @@ import asyncio
 from contextlib import contextmanager
 from functools import partial, wraps
 from itertools import count, cycle
-from types import SimpleNamespace
 
 import orjson
 import pytest
@@ -468,10 +467,10 @@ async def test_an_outlier_is_noticed_though_questions_queue(rig, peer):
 
 
 async def test_an_event_costs_one_question(rig, peer, monkeypatch):
-    async def until_stored(polls):
+    async def until_stored(pause_s):
         await eventually(lambda: not peer.queue)
 
-    monkeypatch.setattr(window, "POLL", SimpleNamespace(wait=until_stored))
+    monkeypatch.setattr(window, "_pause", until_stored)
     with distinct_dates():
         await say_live(rig.local, peer, ["a"])
     peer.start_sender()

@@ -1,8 +1,6 @@
 """A stock Synapse answers about 22 questions a second, so an event must cost far less than one."""
 # ruff: noqa: F811
 
-from types import SimpleNamespace
-
 import orjson
 import pytest
 
@@ -27,10 +25,10 @@ THIRD = "c.test"
 def timely_polls(peer, monkeypatch):
     """So that the count of questions does not depend on how fast the peer works."""
 
-    async def until_stored(polls):
+    async def until_stored(pause_s):
         await eventually(lambda: not peer.queue)
 
-    monkeypatch.setattr(window, "POLL", SimpleNamespace(wait=until_stored))
+    monkeypatch.setattr(window, "_pause", until_stored)
 
 
 async def talk(rig, peer, bodies, name="a", other=None):

@@ -3,14 +3,16 @@
 
 import asyncio
 import time
+from itertools import count
 
 import pytest
 
 from cairn.cluster.budget.reservations import charge, held
 from cairn.cluster.shard.budget_classes import OUTBOUND
 from cairn.federation.client import FederationClient
-from cairn.federation.send.front import blame, sender
+from cairn.federation.send.front import blame, sender, window
 from cairn.federation.send.front.destination import Destination
+from cairn.federation.send.front.questions import Questions
 from cairn.federation.send.front.replay import Replay
 from cairn.federation.send.shard import absences
 from cairn.rooms.compaction.operations import compact_room
@@ -18,8 +20,9 @@ from cairn.rooms.compaction.undecided import undecided_since
 from cairn.rooms.outbox import undelivered
 from cairn.rooms.outbox.kept_waiting import KeptWaiting
 from cairn.rooms.registry import require_room
+from cairn.runtime.backoff import Backoff
 from tests.federation.pulling_peer import PEER, peer  # noqa: F401
-from tests.federation.test_long_catch_up import has_stored, miss
+from tests.federation.test_long_catch_up import has_stored, miss, queue_of
 from tests.federation.test_own_outages import OVER_THE_SHARE, is_trimmed, log, rig  # noqa: F401
 from tests.federation.test_undelivered import missed
 from tests.rigs.waiting import eventually
@@ -140,6 +143,58 @@ async def test_a_cut_stops_short_of_a_replay_that_we_hold_up(rig, peer, stalled_
     await eventually(lambda: is_cut_whole(rig, room_id))
 
 
+async def test_a_cut_stops_short_of_a_replay_whose_check_we_hold_up(rig, peer, stall, reports):
+    """The server has stored all that it was sent, and we are slow to ask."""
+    room_id, may_go_on = await miss(rig.local, peer, BODIES), stall(Questions, "listed")
+    peer.start_sender()
+    await eventually(peer.bodies)
+    for _ in range(8):
+        await reports()
+    await rig.local.call(compact_room, room_id)
+    may_go_on.set()
+    assert await has_all(peer)
+
+
+async def test_our_pauses_between_questions_do_not_pace_a_prompt_server(rig, peer, monkeypatch):
+    """They count as its delay, so that no server can make them hold up our members."""
+
+    async def note(seconds):
+        pauses.append(seconds)
+
+    pauses = []
+    monkeypatch.setattr(window, "POLL", Backoff(1.0, 1.0))
+    monkeypatch.setattr(window, "_pause", note)
+    await miss(rig.local, peer, bodies := [str(number) for number in range(300)])
+    peer.start_sender()
+    assert await has_stored(rig, peer, bodies) == bodies
+    assert len(pauses) > 25
+    assert sum(pauses) < window.PROOFS_OF_HASTE + 3
+
+
+async def test_a_server_that_was_away_is_waited_for_from_its_first_transaction(
+    rig, peer, monkeypatch
+):
+    async def answer(transaction):
+        if next(tries) < 3:
+            await asyncio.sleep(1.5 * blame.MOST_OWED_S)
+            return 503
+        return None
+
+    async def take_turn(self):
+        if peer.pushed:
+            await may_go_on.wait()
+        await real(self)
+
+    tries, may_go_on, real = count(), asyncio.Event(), Replay._take_turn
+    monkeypatch.setattr(Replay, "_take_turn", take_turn)
+    monkeypatch.setattr(absences, "LONGEST_REST_MS", 1)
+    peer.software, peer.when_sent = "Cairn", answer
+    await miss(rig.local, peer, BODIES)
+    front = peer.start_sender()
+    await eventually(lambda: peer.pushed)
+    assert queue_of(front).is_kept_waiting
+
+
 async def test_copies_that_it_awaits_do_not_give_way_to_another_rooms(rig, peer, stalled_replay):
     _, entries = await missed(rig.local, BODIES[:12])
     peer.has_joined(entries[0].event)
@@ -199,6 +254,11 @@ async def test_a_try_that_a_front_out_of_touch_could_not_make_is_not_counted(
     peer.when_sent = lose_touch
     peer.start_sender()
     assert await has_stored(rig, peer, BODIES[:3]) == BODIES[:3]
+
+
+async def has_all(peer):
+    await eventually(lambda: BODIES[-1] in peer.bodies())
+    return peer.bodies() == BODIES
 
 
 async def is_cut_whole(rig, room_id):

@@ -156,9 +156,10 @@ def test_a_server_is_excused_only_while_it_is_prompt_and_gains(skip):
     assert (slow.is_excused(40_000), gaining.is_excused(40_000)) == (False, True)
     for waiting in (30_000, 20_000, 10_000):
         since = blame.monotonic_s()
-        skip(0.9 * blame.RECOVERY_S, is_running=True)
-        for each in gaining, level:  # We have waited for both all that time.
-            each.review(since, blame.monotonic_s(), is_behind=True, awaited_at=since)
+        with gaining.awaited(), level.awaited():
+            skip(0.9 * blame.RECOVERY_S, is_running=True)
+        for each in gaining, level:
+            each.review(since, blame.monotonic_s(), is_behind=True)
         assert (gaining.is_excused(waiting), level.is_excused(50_000)) == (True, False)
 
 

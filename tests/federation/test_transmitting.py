@@ -8,7 +8,7 @@ import pytest
 from aiohttp import web
 
 from cairn.federation.send.front import transmitter
-from cairn.federation.send.front.blame import OwnFaults
+from cairn.federation.send.front.blame import Conduct, OwnFaults
 from cairn.federation.send.front.destination import Destination, Parcel
 from cairn.federation.send.front.pacing import Pacer
 from cairn.federation.send.front.questions import Questions
@@ -235,6 +235,7 @@ def queue_for(deliver):
     sending = SimpleNamespace(server="b", is_connected=True, deliver=deliver, refused=set())
     sending.names_events, sending.ask_version = False, lambda: asyncio.sleep(0, b"")
     sending.may_send, context.has_news = True, asyncio.Event()
+    sending.conduct = Conduct("b", OwnFaults())
     queue = Destination(context, sending)
     queue._questions._keeps_all = True
     return queue

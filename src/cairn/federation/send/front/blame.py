@@ -5,6 +5,8 @@ when it was last at fault itself, and a server answers only for the time since t
 While a server is behind, each moment is also put down to the end that the other is waiting for.
 """
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from math import inf
 
 from cairn.cluster.ownership.viewing import FRONT_TIMEOUT_S
@@ -17,8 +19,6 @@ MOST_OWED_S = 5.0
 RECOVERY_S = 60.0
 """After a fault of ours, the time in which a prompt server must begin to gain on its queue."""
 GAIN = 0.1
-ANSWERS_FOR_A_CHECK = 4
-"""Finding out whether a server shows some events takes a few questions in a row."""
 SILENT_SERVERS, SILENCE_S = 3, 5.0
 """With so many newly asked, and none at all heard for so long, it is our network that is down."""
 ASIDE_S, TRIAL_S = 60.0, 10.0
@@ -97,8 +97,10 @@ class Conduct:
         self._owed_s = 0.0
         self._gained_at, self._waiting = -inf, 0
         """When its queue was last seen to be our fault or shorter, and its length then."""
-        self._delivering_s = self._reviewed_s = 0.0
-        """The time that its deliveries have taken: so far, and by the last review."""
+        self._waits: list[float] = []
+        """When each began that is under way, apart from the delivery."""
+        self._awaited_s, self._counted_until = 0.0, -inf
+        """Since the last review: the time in which any wait or delivery was under way."""
         self._excess_s = 0.0
         """Since it fell behind: how much longer we have waited for it than it has for us."""
         self._reviewed_at = self._held_up_at = -inf
@@ -116,7 +118,7 @@ class Conduct:
         self._faults.note_unreached(self._server)
 
     def end(self) -> None:
-        self._delivering_s += self._since(self._faults.stalled_at())
+        self._count_waits()
         owed_s = self._owed_s + self.waited_s() - PROMPT_S
         self._owed_s, self._began_at = min(max(0.0, owed_s), 2 * MOST_OWED_S), inf
 
@@ -124,22 +126,34 @@ class Conduct:
         """For the delivery under way, since it could have succeeded."""
         return self._since(self._faults.unable_at())
 
-    def review(self, since: float, until: float, is_behind: bool, awaited_at: float) -> None:
-        """Share out a span of time. `is_behind` says that something waited all through it.
+    @contextmanager
+    def awaited(self) -> Iterator[None]:
+        """Around one answer or one pause, since our lateness is allowed for once in each."""
+        self._waits.append(began_at := monotonic_s())
+        try:
+            yield
+        finally:
+            self._count_waits()
+            self._waits.remove(began_at)
 
-        From `awaited_at` we have waited for something else of the server's than a delivery.
-        """
-        total_s = self._delivering_s + self._since(self._faults.stalled_at())
+    def note_return(self, away_s: float) -> None:
+        """Nothing has waited for it while it was away, so that time pays off its earlier delays."""
+        self._owed_s = max(0.0, self._owed_s - away_s)
+        self._excess_s = max(0.0, self._excess_s - away_s)
+
+    def review(self, since: float, until: float, is_behind: bool, is_away: bool = False) -> None:
+        """Share out a span of time. `is_behind` says that something waited all through it."""
+        self._count_waits()
+        is_behind |= is_away
         if not is_behind or self._reviewed_at < since:
             self._excess_s = 0.0
         if is_behind:
             span_s, most_s = until - since, 2 * MOST_OWED_S
-            is_awaited = until - awaited_at > ANSWERS_FOR_A_CHECK * self._faults.lateness.unseen_s()
-            its_s = span_s if is_awaited else min(max(0.0, total_s - self._reviewed_s), span_s)
+            its_s = span_s if is_away else min(self._awaited_s, span_s)
             self._excess_s = min(max(-most_s, self._excess_s + its_s - (span_s - its_s)), most_s)
             if self._excess_s < 0:
                 self._held_up_at = monotonic_s()
-        self._reviewed_at, self._reviewed_s = until, total_s
+        self._reviewed_at, self._awaited_s = until, 0.0
 
     def is_the_slower(self) -> bool:
         """Whether it is the server that sets the pace, and not this cluster."""
@@ -162,6 +176,12 @@ class Conduct:
         if waiting < self._waiting * (1 - GAIN):
             self._gained_at, self._waiting = now, waiting
         return True
+
+    def _count_waits(self) -> None:
+        began_at = min([self._began_at, *self._waits[:1]])
+        since = max(began_at, self._counted_until, self._faults.stalled_at())
+        if (until := monotonic_s() - self._faults.lateness.unseen_s()) > since:
+            self._awaited_s, self._counted_until = self._awaited_s + until - since, until
 
     def _is_tardy(self) -> bool:
         return self._owed_s + self._since(self._faults.stalled_at()) > MOST_OWED_S

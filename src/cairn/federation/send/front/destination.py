@@ -6,7 +6,6 @@ from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from functools import partial
 from itertools import chain, takewhile
-from math import inf
 
 from msgspec.structs import replace
 
@@ -59,6 +58,7 @@ class Destination:
         self._replays: dict[str, tuple[Replay, asyncio.Task[None]]] = {}
         self._windows: dict[str, tuple[Window, asyncio.Task[None]]] = {}
         self._questions = Questions(context.front, self.server)
+        self._questions.awaited = transmitter.conduct.awaited
         self._questions.on_held = self._push_again
         self._turns = [asyncio.Semaphore(most) for most in (SHORT_REPLAYS, LONG_REPLAYS, 1)]
         self._absence_version = 0
@@ -66,8 +66,8 @@ class Destination:
         self._has_begun = self._is_stopped = self._must_catch_up = False
         self._is_present = False
         """It is owed nothing or took the last transaction, so a delivery has our patience."""
-        self._has_failed = False
-        """It was found to be away, and has taken nothing since."""
+        self._failed_at: float | None = None
+        """When it was found to be away, if it has taken nothing since."""
         self._task: asyncio.Task[None] | None = None
         self._alarm: asyncio.Future[None] | None = None
 
@@ -78,7 +78,7 @@ class Destination:
     @property
     def is_catching_up(self) -> bool:
         """It has been written off, and for all that this sender knows it is back."""
-        return not self._has_failed and (self._retry_at is not None or bool(self._replays))
+        return self._failed_at is None and (self._retry_at is not None or bool(self._replays))
 
     @property
     def is_kept_waiting(self) -> bool:
@@ -87,12 +87,8 @@ class Destination:
 
     def review(self, since: float, until: float) -> None:
         """Note which of us has been waiting for the other."""
-        asking = [window.asking_since for window, _ in self._windows.values()]
-        awaited_at = min(asking + self._questions.asked_at, default=inf)
         is_behind = self.is_catching_up or any(p.arrived_at <= since for p in self.unsent())
-        if self._has_failed:
-            is_behind, awaited_at = True, -inf
-        self._transmitter.conduct.review(since, until, is_behind, awaited_at)
+        self._transmitter.conduct.review(since, until, is_behind, self._failed_at is not None)
 
     def add_pdu(self, parcel: Parcel, room_id: str, was_taken: bool = False) -> None:
         replay = self._replays.get(room_id)
@@ -275,8 +271,14 @@ class Destination:
         self._must_catch_up = self._retry_at is not None
         if self._retry_at is None:
             self._owed_rooms.clear()  # Another sender has caught the server up.
-            self._is_present, self._has_failed = True, False
+            self._note_presence(True)
         self._is_checked = self._has_begun = True
+
+    def _note_presence(self, is_present: bool) -> None:
+        if is_present and self._failed_at is not None:
+            self._transmitter.conduct.note_return(monotonic_s() - self._failed_at)
+        self._is_present = is_present
+        self._failed_at = None if is_present else self._failed_at or monotonic_s()
 
     async def _send_queued(self) -> None:
         edus = _fitting(self._edus, MAX_EDUS)
@@ -329,7 +331,7 @@ class Destination:
             raise asyncio.CancelledError
         if not (is_taken or self._must_write_off or self._transmitter.may_send):
             raise Unavailable("This front has lost touch with its cluster")
-        self._is_present, self._has_failed = is_taken, not is_taken
+        self._note_presence(is_taken)
         if is_taken and self.is_catching_up:
             self._context.has_news.set()
         if is_taken and pdus:
@@ -404,7 +406,7 @@ class Destination:
             await call(note_doubts, *names, numbers)
 
     async def _wait_out_absence(self, retry_at: float) -> None:
-        self._is_present, self._has_failed = False, True
+        self._note_presence(False)
         if self._replays or any(self.parcels()):
             await self._write_off_rooms({*self._replays, *self._windows})
             await self._write_off()

@@ -2,7 +2,7 @@
 
 from asyncio import Lock, Semaphore, Task, gather, wait
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from contextlib import AbstractContextManager, nullcontext, suppress
 from itertools import takewhile
 from typing import Final, Literal, TypeVar
 
@@ -92,6 +92,8 @@ def _check_joined(answer: JsonObject) -> None:
 class Questions:
     def __init__(self, front: Front, server: str) -> None:
         self.server, self._front = server, front
+        self.awaited: Callable[[], AbstractContextManager[None]] = nullcontext
+        """Puts the time inside it down to the server."""
         self.on_held: Callable[[list[Pdu]], Awaitable[None]] | None = None
         """Keeps pushed events owed. It is called before any that is `HELD` passes for shown."""
         self.wary_until = 0.0
@@ -100,8 +102,8 @@ class Questions:
         """So that members' joins and claims of keys do not queue behind the questions."""
         self.unhurried = Lock()
         """Rooms in which nothing waits take turns, to stay under the server's rate limit."""
-        self.asked_at: list[float] = []
-        """Of each question that awaits its answer."""
+        self.shown_at_once = 0
+        """How many urgent batches in a row it has shown at the first question."""
         self._identifying = Lock()
         self.is_silent = False
         """Its answers are failing. Until the next poll it is not asked, and shows nothing."""
@@ -360,8 +362,5 @@ class Questions:
     async def _call(self, uri: str, shape: type[T], body: Body = None) -> T:
         call, method = remote(self._front).call, "POST" if body else "GET"
         async with self.turns:
-            self.asked_at.append(now := monotonic_s())
-            try:
+            with self.awaited():
                 return await call(self.server, method, uri, shape, body)
-            finally:
-                self.asked_at.remove(now)

@@ -10,8 +10,8 @@ or in its debt, until the server shows it. `journal/deliver-first.md` has the de
 import logging
 from asyncio import Event, Timeout, sleep, timeout
 from collections import deque
-from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass, field
 from itertools import count
 from math import inf
@@ -40,6 +40,8 @@ AUDIT_EVENTS, AUDIT_S = 32, 10.0
 POLL = Backoff(0.05, 1.0, factor=1.5)
 UNHURRIED_POLL = 5
 """The step of `POLL` between rooms in which nothing waits. Others begin by their batch's size."""
+PROOFS_OF_HASTE = 3
+"""After so many batches in a row that were shown at the first question, each halves its pause."""
 LATE_POLL = 8
 """The step from which a poll also asks whether the event was rejected, which is rare."""
 RESEND_S = 10.0
@@ -60,6 +62,21 @@ def _is_awaited(parcel: Parcel) -> bool:
     return bool(parcel.delivered or (membership and membership != "join"))
 
 
+def _polls(size: int, shown_at_once: int) -> Iterator[tuple[int, float]]:
+    """Each one's step and pause. An early question that is in vain delays none of the others."""
+    first = size.bit_length()
+    pause_s = POLL.delay_s(first)
+    if shown_at_once > PROOFS_OF_HASTE:
+        yield first, (early_s := pause_s * 0.5 ** (shown_at_once - PROOFS_OF_HASTE))
+        pause_s -= early_s
+    yield first, pause_s
+    yield from ((step, POLL.delay_s(step)) for step in count(first + 1))
+
+
+async def _pause(seconds: float) -> None:
+    await sleep(seconds)
+
+
 @dataclass
 class Window:
     _context: Context
@@ -76,7 +93,7 @@ class Window:
     """These three count from the first parcel through the last that is so."""
     _taken: Event | None = None
     _sent_at: float = 0.0
-    asking_since: float = inf
+    _asking_since: float = inf
     _patience: Timeout | None = None
 
     def add(self, parcels: list[Parcel], was_taken: bool = False) -> None:
@@ -102,7 +119,7 @@ class Window:
 
     def waiting(self) -> list[Parcel]:
         """Those that the server is behind with. One that only awaits its question is not."""
-        if monotonic_s() - self.asking_since > MOST_OWED_S:
+        if monotonic_s() - self._asking_since > MOST_OWED_S:
             return self.parcels
         awaited = filter(_is_awaited, self.parcels[: min(self._hurried, self._sent)])
         return [*awaited, *self.parcels[self._sent :]]
@@ -124,7 +141,7 @@ class Window:
             self.parcels, self._sent = self.parcels[done:], self._sent - done
             self._replayed = max(0, self._replayed - done)
             self._hurried = max(0, self._hurried - done)
-            self.asking_since, self.is_late = inf, False
+            self._asking_since, self.is_late = inf, False
             self.add([])
         self._enqueue(self.parcels)
 
@@ -141,7 +158,7 @@ class Window:
                     async with timeout(max(0, due_s) + RESEND_S) as self._patience:
                         await sleep(due_s)
                         async with questions.unhurried:
-                            await POLL.wait(UNHURRIED_POLL)
+                            await _pause(POLL.delay_s(UNHURRIED_POLL))
                 finally:
                     self._patience = None
 
@@ -150,7 +167,7 @@ class Window:
         questions = self._questions
         batch = for_one_listing(_pdus(self.parcels[: min(self._sent, AUDIT_EVENTS)]))
         await self._until_taken()
-        self.asking_since = monotonic_s()
+        self._asking_since = monotonic_s()
         shown = await self._wait_for(batch, may_slide=True)
         if shown and shown == batch[:-1]:
             return len(shown)  # The last stays outstanding, and the next listing will show it.
@@ -241,14 +258,19 @@ class Window:
     async def _wait_for(self, sent: list[Pdu], may_slide: bool = False) -> list[Pdu] | None:
         """Until the last is shown. Gives those known to be, or None if every question is refused.
 
-        Rooms in which more waits for the answer have the first claim on questions.
+        Rooms in which more waits for the answer have the first claim on questions. Their pauses
+        are the server's delay, so they dwindle for one that needs none.
         """
         questions, resend_at = self._questions, self._sent_at + RESEND_S
-        polls = count(len(sent).bit_length())
+        is_urgent = self._is_urgent()
+        polls = _polls(len(sent), questions.shown_at_once if is_urgent else 0)
+        questions.shown_at_once += is_urgent
         while await questions.are_needed():
             if questions.is_mute:
                 return None
-            await POLL.wait(poll := next(polls))
+            poll, pause_s = next(polls)
+            with questions.awaited() if is_urgent or self.is_late else nullcontext():
+                await _pause(pause_s)
             if self._is_urgent() or not questions.turns.locked():
                 listed = await questions.listed(sent)
                 shown = [pdu for pdu in sent[:-1] if pdu in (listed or ())]
@@ -260,7 +282,7 @@ class Window:
                 if monotonic_s() > resend_at and not questions.is_trusted:
                     self.is_late = True
                     return None if is_shown is None else shown
-            self.is_late = True
+            self.is_late, questions.shown_at_once = True, 0
         return sent
 
     async def _is_withheld(self, pdu: Pdu, poll: int) -> bool:
