@@ -2,6 +2,7 @@ import asyncio
 from contextlib import suppress
 from types import SimpleNamespace
 
+from cairn.federation.send.front.blame import Conduct, OwnFaults
 from cairn.federation.send.front.destination import Destination, Parcel
 from cairn.rooms.outbox.outbound_rows import DurableEdu
 from cairn.runtime.tasks import Tasks
@@ -34,6 +35,7 @@ async def test_giving_up_a_lane_writes_off_no_server_though_its_delivery_fails()
     transmitter = SimpleNamespace(
         server="b.test", is_connected=True, deliver=deliver, abandon=lambda: None
     )
+    transmitter.conduct = Conduct("b.test", OwnFaults())
     destination = Destination(context, transmitter)
     destination.add_edu(Parcel(0, 1, 0, 0.0, DurableEdu([], b"{}", ""), b"{}"))
     await is_sending.wait()

@@ -102,8 +102,8 @@ class Questions:
         """So that members' joins and claims of keys do not queue behind the questions."""
         self.unhurried = Lock()
         """Rooms in which nothing waits take turns, to stay under the server's rate limit."""
-        self.shown_at_once = 0
-        """How many urgent batches in a row it has shown at the first question."""
+        self.haste = 0
+        """It grows with each urgent check, and falls by more with each question in vain."""
         self._identifying = Lock()
         self.is_silent = False
         """Its answers are failing. Until the next poll it is not asked, and shows nothing."""

@@ -40,8 +40,8 @@ AUDIT_EVENTS, AUDIT_S = 32, 10.0
 POLL = Backoff(0.05, 1.0, factor=1.5)
 UNHURRIED_POLL = 5
 """The step of `POLL` between rooms in which nothing waits. Others begin by their batch's size."""
-PROOFS_OF_HASTE = 3
-"""After so many batches in a row that were shown at the first question, each halves its pause."""
+PROOFS_OF_HASTE, MOST_HASTE = 3, 10
+"""Past the former, each point of `Questions.haste` halves the pause before the first question."""
 LATE_POLL = 8
 """The step from which a poll also asks whether the event was rejected, which is rare."""
 RESEND_S = 10.0
@@ -62,14 +62,12 @@ def _is_awaited(parcel: Parcel) -> bool:
     return bool(parcel.delivered or (membership and membership != "join"))
 
 
-def _polls(size: int, shown_at_once: int) -> Iterator[tuple[int, float]]:
-    """Each one's step and pause. An early question that is in vain delays none of the others."""
+def _polls(size: int, haste: int) -> Iterator[tuple[int, float]]:
+    """Each one's step and pause. The pauses of the early questions add up to the usual first."""
     first = size.bit_length()
-    pause_s = POLL.delay_s(first)
-    if shown_at_once > PROOFS_OF_HASTE:
-        yield first, (early_s := pause_s * 0.5 ** (shown_at_once - PROOFS_OF_HASTE))
-        pause_s -= early_s
-    yield first, pause_s
+    halvings = max(0, haste - PROOFS_OF_HASTE)
+    for times in halvings, *range(halvings, 0, -1):
+        yield first, POLL.delay_s(first) / 2**times
     yield from ((step, POLL.delay_s(step)) for step in count(first + 1))
 
 
@@ -263,8 +261,8 @@ class Window:
         """
         questions, resend_at = self._questions, self._sent_at + RESEND_S
         is_urgent = self._is_urgent()
-        polls = _polls(len(sent), questions.shown_at_once if is_urgent else 0)
-        questions.shown_at_once += is_urgent
+        polls = _polls(len(sent), questions.haste if is_urgent else 0)
+        questions.haste = min(questions.haste + is_urgent, MOST_HASTE)
         while await questions.are_needed():
             if questions.is_mute:
                 return None
@@ -282,7 +280,7 @@ class Window:
                 if monotonic_s() > resend_at and not questions.is_trusted:
                     self.is_late = True
                     return None if is_shown is None else shown
-            self.is_late, questions.shown_at_once = True, 0
+            self.is_late, questions.haste = True, max(0, questions.haste - 3)
         return sent
 
     async def _is_withheld(self, pdu: Pdu, poll: int) -> bool:
