@@ -128,7 +128,7 @@ class Conduct:
 
     @contextmanager
     def awaited(self) -> Iterator[None]:
-        """Around one answer or one pause, since our lateness is allowed for once in each."""
+        """Our lateness is allowed for once in each, so it should be around one answer or pause."""
         self._waits.append(began_at := monotonic_s())
         try:
             yield

@@ -11,7 +11,7 @@ import logging
 from asyncio import Event, Timeout, sleep, timeout
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import nullcontext, suppress
+from contextlib import ExitStack, nullcontext, suppress
 from dataclasses import dataclass, field
 from itertools import count
 from math import inf
@@ -63,11 +63,12 @@ def _is_awaited(parcel: Parcel) -> bool:
 
 
 def _polls(size: int, haste: int) -> Iterator[tuple[int, float]]:
-    """Each one's step and pause. The pauses of the early questions add up to the usual first."""
+    """Each one's step and pause. Early ones have step 0, and divide the usual first pause."""
     first = size.bit_length()
     halvings = max(0, haste - PROOFS_OF_HASTE)
-    for times in halvings, *range(halvings, 0, -1):
-        yield first, POLL.delay_s(first) / 2**times
+    *early, usual = (POLL.delay_s(first) / 2**n for n in (halvings, *range(halvings, 0, -1)))
+    yield from ((0, pause_s) for pause_s in early)
+    yield first, usual
     yield from ((step, POLL.delay_s(step)) for step in count(first + 1))
 
 
@@ -84,7 +85,9 @@ class Window:
     _is_retry: Callable[[], bool]
     parcels: list[Parcel] = field(default_factory=list)
     is_late: bool = False
-    """A question about the present batch has been in vain."""
+    """A question about the present batch has been in vain, and was not asked early."""
+    _delay: ExitStack = field(default_factory=ExitStack)
+    """From then on, the rest of the check is the server's delay."""
     _sent: int = 0
     _replayed: int = 0
     _hurried: int = 0
@@ -131,7 +134,8 @@ class Window:
         while self._sent:
             try:
                 await self._take_turn()
-                done = await self._check()
+                with self._delay:
+                    done = await self._check()
             except Exception as error:
                 await rest_after(error, f"Checking {self._questions.server}", next(failures))
                 continue
@@ -162,7 +166,7 @@ class Window:
 
     async def _check(self) -> int:
         """Gives how many of the first parcels are now shown, or in a shard's care."""
-        questions = self._questions
+        questions, self.is_late = self._questions, False
         batch = for_one_listing(_pdus(self.parcels[: min(self._sent, AUDIT_EVENTS)]))
         await self._until_taken()
         self._asking_since = monotonic_s()
@@ -267,7 +271,7 @@ class Window:
             if questions.is_mute:
                 return None
             poll, pause_s = next(polls)
-            with questions.awaited() if is_urgent or self.is_late else nullcontext():
+            with questions.awaited() if is_urgent else nullcontext():
                 await _pause(pause_s)
             if self._is_urgent() or not questions.turns.locked():
                 listed = await questions.listed(sent)
@@ -278,10 +282,17 @@ class Window:
                 if is_shown or (is_shown is False and await self._is_withheld(sent[-1], poll)):
                     return shown + sent[-1:]
                 if monotonic_s() > resend_at and not questions.is_trusted:
-                    self.is_late = True
+                    self._note_late()
                     return None if is_shown is None else shown
-            self.is_late, questions.haste = True, max(0, questions.haste - 3)
+            questions.haste = max(0, questions.haste - 3)
+            if poll:
+                self._note_late()
         return sent
+
+    def _note_late(self) -> None:
+        if not self.is_late:
+            self.is_late = True
+            self._delay.enter_context(self._questions.awaited())
 
     async def _is_withheld(self, pdu: Pdu, poll: int) -> bool:
         is_worth_asking = (pdu.event.redacts or poll >= LATE_POLL) and not self._questions.is_silent
