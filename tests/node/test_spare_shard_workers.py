@@ -8,7 +8,7 @@ from tests.rigs.waiting import eventually
 BUSY_WHILE_A_FILE_EXISTS = """
 import os, sys
 if "cairn.node.start" in sys.orig_argv:
-    from cairn.cluster.ownership import spare_workers as rule
+    from cairn.node import spare_workers as rule
     from cairn.node import sizing
 
     sizing.usable_cores, sizing.total_bytes, sizing.STANDING_SHARD_WORKERS = lambda: 12, int, 3

@@ -15,7 +15,6 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.certificates import self_signed
 from cairn.cluster.deployment.home import write_whole
 from cairn.cluster.front_roles import Role, numbers_with, role_of
-from cairn.cluster.ownership.spare_workers import SpareWorkers
 from cairn.cluster.ownership.viewing import current_view
 from cairn.cluster.settings import Settings
 from cairn.node.assignment import DRAIN_SIGNAL, STOP_SIGNAL, Assignment
@@ -25,6 +24,7 @@ from cairn.node.forked import fork_together
 from cairn.node.ports import Lane, share_of
 from cairn.node.settings import ProcessSettings, TlsSettings
 from cairn.node.sizing import WorkerCounts, memory_warning
+from cairn.node.spare_workers import SpareWorkers
 from cairn.protocol.identifiers import split_server_name
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.tasks import Tasks

@@ -5,7 +5,7 @@ import random
 import pytest
 
 from cairn.cluster.directory import LoadReport, Seat, View, WorkerInfo
-from cairn.cluster.ownership.spare_workers import SpareWorkers
+from cairn.node.spare_workers import SpareWorkers
 
 SHARDS, JOINING_S = 48, 3
 
