@@ -119,6 +119,9 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [a-shorter-ci](a-shorter-ci.md) | Where the tests' CPU went, and how full the machine may be |
 | [waiting-without-space](waiting-without-space.md) | An event that finds the inbox full waits in memory, unacknowledged |
 | [a-lasting-surplus](a-lasting-surplus.md) | Which surplus of the disks history pays for |
+| [bridges](bridges.md) | A bridge's queue holds whole events, on one shard |
+| [catching-up-in-steps](catching-up-in-steps.md) | A move from Synapse catches up in short steps, and keeps scans out of its fence |
+| [twelve-machines-at-0.8.0](twelve-machines-at-0.8.0.md) | What each change to the main job gained on real machines |
 | [deliver-first](deliver-first.md) | Events go at once, and are confirmed in bulk |
 | [passing-faults-and-final-errors](passing-faults-and-final-errors.md) | When a full inbox gives an event an error |
 | [roll-calls](roll-calls.md) | Asking a room's servers whether we have a member there |
