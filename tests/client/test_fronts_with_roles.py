@@ -11,8 +11,9 @@ from cairn.cluster.front_roles import Role, fronts_with
 from cairn.rooms.outbox.lanes import MOST_SENDERS, share_lanes
 from cairn.services.sync.sessions import mark_of
 from sim.target import Target
-from tests.client.readers import bodies, timeline
+from tests.client.readers import SLIDING, bodies, timeline
 from tests.client.test_roaming_syncs import issuer
+from tests.client.test_sliding_sync import Connection, window
 from tests.client.test_sync_on_a_cluster import through
 from tests.rigs.cairn import running_cairn
 
@@ -101,3 +102,30 @@ async def test_syncs_go_on_while_the_front_for_polls_is_away_and_return_to_it(se
     finally:
         poller.kill()
     await hear_until_from(POLLER, ada, ada, room)
+
+
+async def test_a_sliding_sync_waits_at_the_front_for_polls_and_ends_with_its_session(server, enrol):
+    eve = await enrol(server, "eve")
+    room, sliding = await eve.create_room(), Connection(eve, lists=window(9, timeline_limit=9))
+    await eve.now()
+    await hear_until_from(POLLER, eve, eve, room)
+    await sliding.next()
+    poll = asyncio.create_task(sliding.next(30_000))
+    await eve.say(room, "passed on")
+    assert bodies((await poll)["rooms"][room]["timeline"]) == ["passed on"]
+
+    # A front ends a connection's earlier request when the next one reaches it.
+    at_polls = through(server, {"client_url": server.status()["nodes"][0]["poll_url"]}, eve)
+    poll = asyncio.create_task(sliding.next(300_000))
+    async with asyncio.timeout(50):
+        while not poll.done():
+            await at_polls.ask("POST", SLIDING, sliding.body, pos=sliding.pos, timeout=100)
+    assert (await poll)["rooms"] == {}
+    at_polls.close()
+
+    poll = asyncio.create_task(
+        eve.ask("POST", SLIDING, sliding.body, pos=sliding.pos, timeout=300_000)
+    )
+    await asyncio.wait([poll], timeout=0.5)
+    await eve.call("POST", "logout", body={})
+    assert (await asyncio.wait_for(poll, 50)).status == 401

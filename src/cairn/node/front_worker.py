@@ -54,6 +54,7 @@ from cairn.services.sync.homes import (
     page_here,
     sync_here,
 )
+from cairn.services.sync.sliding.passing import confirm_sender, dismiss_sliding, slide_here
 
 FIRST_VIEW_RETRY_S = 0.05
 DRAIN_PATIENCE_S, STOP_PATIENCE_S = 5.0, 0.5
@@ -134,6 +135,7 @@ async def _serve_other_fronts(host: Host, access: Access, index: int, overflow: 
     if address := host_address(access.entry(), index):
         server = Server()
         server.provide(host, sync_here, page_here, abandon, dismiss_here)
+        server.provide(host, slide_here, confirm_sender, dismiss_sliding)
         server.provide(host.front.service(Uplink), try_server)
         overflow.serve(server)
         await access.credentials.listen(server, bind_address(access.charter, address))

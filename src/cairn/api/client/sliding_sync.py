@@ -6,7 +6,8 @@ from cairn.api.client.auth import Requester, for_members
 from cairn.api.client.discovery import UNSTABLE_FEATURES
 from cairn.api.client.presence import checked_presence
 from cairn.api.http import Reply, Request, route
-from cairn.services.sync.sliding.connections import SlidingRequest, SlidingSyncs
+from cairn.services.sync.sliding.connections import SlidingRequest
+from cairn.services.sync.sliding.passing import SlidingHomes
 from cairn.services.sync.sliding.request import Body
 
 FEATURE = "org.matrix.simplified_msc3575"
@@ -28,7 +29,7 @@ async def sliding_sync(request: Request, who: Requester) -> Reply:
         request.confirm_sender,
         who.author,
     )
-    syncs = request.front.service(SlidingSyncs)
+    syncs = request.front.service(SlidingHomes)
     request.on_dismissal = partial(syncs.dismiss, who.user_id, who.device_id)
     reply = await syncs.sync(asked)
     await request.confirm_sender()

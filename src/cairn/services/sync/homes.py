@@ -11,8 +11,8 @@ The pages that fill a sync's gaps go the same way, since only that front has the
 
 import asyncio
 import os
-from collections.abc import Callable, Iterable
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 
 from xxhash import xxh32_intdigest
@@ -63,6 +63,17 @@ class Host:
         if not self.is_serving() or self.front.service(Site).is_stopping.is_set():
             raise Unavailable("This front is not serving")
 
+    async def answer(self, ticket: bytes, poll: Callable[[], Awaitable[bytes]]) -> bytes:
+        """Until it is abandoned."""
+        self.check_serving()
+        self.polls[ticket] = asyncio.current_task()
+        try:
+            return await poll()
+        except asyncio.CancelledError:
+            raise Unavailable("The client has left") from None
+        finally:
+            del self.polls[ticket]
+
 
 @remote("sync.page_here")
 async def page_here(host: Host, request: PageRequest) -> bytes:
@@ -72,14 +83,7 @@ async def page_here(host: Host, request: PageRequest) -> bytes:
 
 @remote("sync.sync_here")
 async def sync_here(host: Host, ticket: bytes, request: SyncRequest) -> bytes:
-    host.check_serving()
-    host.polls[ticket] = asyncio.current_task()
-    try:
-        return await host.front.service(Syncs).sync(request)
-    except asyncio.CancelledError:
-        raise Unavailable("The client has left") from None
-    finally:
-        del host.polls[ticket]
+    return await host.answer(ticket, lambda: host.front.service(Syncs).sync(request))
 
 
 @remote("sync.abandon")
@@ -94,20 +98,29 @@ async def dismiss_here(host: Host, user_id: str, device_id: str) -> None:
 
 
 async def pass_on(dialer: Dialer, address: str, request: SyncRequest) -> bytes:
+    with ticket_for(dialer, address) as ticket:
+        return await dialer.call(address, sync_here, ticket, request)
+
+
+@contextmanager
+def ticket_for(dialer: Dialer, address: str) -> Iterator[bytes]:
+    """Names a poll that is passed on, and abandons it there if it is cancelled here."""
     ticket = os.urandom(12)
     try:
-        return await dialer.call(address, sync_here, ticket, request)
+        yield ticket
     except asyncio.CancelledError:
         if connection := dialer.connections.get(address):
             connection.notify(abandon.name, pack((ticket,)))
         raise
 
 
-def _with_time_left(request: SyncRequest, began: float) -> SyncRequest:
+def time_left_s(timeout_s: float, began: float) -> float:
     """A long-poll stays one, as a sync without a timeout costs more."""
-    if not request.timeout_s:
-        return request
-    return replace(request, timeout_s=max(request.timeout_s - (monotonic_s() - began), 0.001))
+    return timeout_s and max(timeout_s - (monotonic_s() - began), 0.001)
+
+
+def _with_time_left(request: SyncRequest, began: float) -> SyncRequest:
+    return replace(request, timeout_s=time_left_s(request.timeout_s, began))
 
 
 class Homes:
@@ -131,7 +144,7 @@ class Homes:
             return await self._syncs.sync(request)
         issuer = self._issuer_of(request.since) if request.since else None
         device, began = (request.user_id, request.device_id), monotonic_s()
-        dialer, poller = self._front.cluster.dialer, self._poller_for(device, issuer)
+        dialer, poller = self._front.cluster.dialer, self.poller_for(device, issuer)
         if issuer and issuer != poller:
             last_token, replied_at, streak = self._guests.get(device, (0, 0.0, 0))
             if last_token != hash(request.since) or began > replied_at + IN_A_ROW_S:
@@ -146,7 +159,7 @@ class Homes:
                 return await pass_on(dialer, poller, _with_time_left(request, began))
         return await self._syncs.sync(_with_time_left(request, began))
 
-    def _poller_for(self, device: tuple[str, str], issuer: str | None) -> str | None:
+    def poller_for(self, device: tuple[str, str], issuer: str | None = None) -> str | None:
         """Where on this node its session belongs, if not here."""
         if issuer in (pollers := self._pollers):
             return issuer
@@ -162,7 +175,7 @@ class Homes:
         self._syncs.dismiss(*device)
         with suppress(MatrixError):  # The request itself reports a bad token.
             issuer = self._issuer_of(request.since) if request.since else None
-            for address in {issuer, self._poller_for(device, issuer)}:
+            for address in {issuer, self.poller_for(device, issuer)}:
                 if home := connections.get(address or ""):
                     home.notify(dismiss_here.name, pack(device))
 
