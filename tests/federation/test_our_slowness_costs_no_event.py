@@ -12,6 +12,7 @@ from cairn.cluster.shard.budget_classes import OUTBOUND
 from cairn.federation.client import FederationClient
 from cairn.federation.send.front import blame, sender, window
 from cairn.federation.send.front.destination import Destination
+from cairn.federation.send.front.lateness import STEP_S, TURNS_FOR_AN_ANSWER, Lateness
 from cairn.federation.send.front.questions import Questions
 from cairn.federation.send.front.replay import Replay
 from cairn.federation.send.shard import absences
@@ -23,7 +24,7 @@ from cairn.rooms.registry import require_room
 from cairn.runtime.backoff import Backoff
 from tests.federation.pulling_peer import PEER, peer  # noqa: F401
 from tests.federation.test_long_catch_up import has_stored, miss, queue_of
-from tests.federation.test_own_outages import OVER_THE_SHARE, is_trimmed, log, rig  # noqa: F401
+from tests.federation.test_own_outages import OVER_THE_SHARE, is_trimmed, log, rig, skip  # noqa: F401
 from tests.federation.test_undelivered import missed
 from tests.rigs.waiting import eventually
 
@@ -96,6 +97,22 @@ async def test_nor_one_whose_answers_a_starved_loop_sees_late(rig, caplog):
     await eventually(lambda: is_trimmed(rig))
     assert "written off" not in caplog.text
     assert rig.taken[PEER] == OVER_THE_SHARE
+
+
+async def test_a_long_turn_between_two_reports_is_seen_too():
+    lateness = Lateness()
+    await lateness.sleep(0.01)
+    time.sleep(3 * STEP_S)
+    assert lateness.unseen_s() >= TURNS_FOR_AN_ANSWER * 2 * STEP_S
+
+
+@pytest.mark.parametrize("is_connected", [False, True])
+def test_a_handshake_takes_more_of_our_turns(skip, monkeypatch, is_connected):
+    conduct = blame.Conduct(PEER, faults := blame.OwnFaults())
+    monkeypatch.setattr(faults.lateness, "unseen_s", lambda: 100.0)
+    conduct.begin(is_present=True, is_connected=is_connected)
+    skip(250, is_running=True)
+    assert conduct.is_the_slower() == is_connected
 
 
 async def test_a_server_that_sets_the_pace_is_written_off_though_each_answer_is_prompt(

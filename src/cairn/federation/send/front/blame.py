@@ -19,6 +19,8 @@ MOST_OWED_S = 5.0
 RECOVERY_S = 60.0
 """After a fault of ours, the time in which a prompt server must begin to gain on its queue."""
 GAIN = 0.1
+ANSWERS_WITH_HANDSHAKES = 3
+"""Of TCP, of TLS, and to the request."""
 SILENT_SERVERS, SILENCE_S = 3, 5.0
 """With so many newly asked, and none at all heard for so long, it is our network that is down."""
 ASIDE_S, TRIAL_S = 60.0, 10.0
@@ -94,6 +96,8 @@ class Conduct:
         self._faults = faults
         self._began_at = inf
         """Of the delivery under way."""
+        self._answers = 1
+        """That it takes, each of which we may see late."""
         self._owed_s = 0.0
         self._gained_at, self._waiting = -inf, 0
         """When its queue was last seen to be our fault or shorter, and its length then."""
@@ -105,9 +109,10 @@ class Conduct:
         """Since it fell behind: how much longer we have waited for it than it has for us."""
         self._reviewed_at = self._held_up_at = -inf
 
-    def begin(self, is_present: bool) -> None:
+    def begin(self, is_present: bool, is_connected: bool = True) -> None:
         """The silence of a server that is written off says nothing about our network."""
         self._began_at = monotonic_s()
+        self._answers = 1 if is_connected else ANSWERS_WITH_HANDSHAKES
         if is_present:
             self._faults.note_asked(self._server)
 
@@ -121,6 +126,7 @@ class Conduct:
         self._count_waits()
         owed_s = self._owed_s + self.waited_s() - PROMPT_S
         self._owed_s, self._began_at = min(max(0.0, owed_s), 2 * MOST_OWED_S), inf
+        self._answers = 1
 
     def waited_s(self) -> float:
         """For the delivery under way, since it could have succeeded."""
@@ -180,7 +186,7 @@ class Conduct:
     def _count_waits(self) -> None:
         began_at = min([self._began_at, *self._waits[:1]])
         since = max(began_at, self._counted_until, self._faults.stalled_at())
-        if (until := monotonic_s() - self._faults.lateness.unseen_s()) > since:
+        if (until := monotonic_s() - self._unseen_s()) > since:
             self._awaited_s, self._counted_until = self._awaited_s + until - since, until
 
     def _is_tardy(self) -> bool:
@@ -188,4 +194,7 @@ class Conduct:
 
     def _since(self, fault_at: float) -> float:
         waited_s = monotonic_s() - max(self._began_at, fault_at)
-        return max(0.0, waited_s - self._faults.lateness.unseen_s()) if waited_s > 0 else 0.0
+        return max(0.0, waited_s - self._unseen_s()) if waited_s > 0 else 0.0
+
+    def _unseen_s(self) -> float:
+        return self._answers * self._faults.lateness.unseen_s()

@@ -12,30 +12,38 @@ TURNS_FOR_AN_ANSWER = 4
 
 
 class Lateness:
-    """It is measured only during `sleep`, so an idle process has no timer."""
+    """It is measured only during `sleep` and a step beyond, so an idle process has no timer."""
 
     def __init__(self) -> None:
         self._due_at = inf
+        self._sleepers, self._was_wanted = 0, False
         self._turn_s, self._noted_at = 0.0, monotonic_s()
         """A mean over recent time, in which a long turn therefore weighs more."""
 
     async def sleep(self, seconds: float) -> None:
-        until = monotonic_s() + seconds
+        if self._due_at == inf:
+            self._set_timer()
+        self._sleepers, self._was_wanted = self._sleepers + 1, True
         try:
-            while (now := monotonic_s()) < until:
-                self._due_at = min(until, now + STEP_S)
-                await asyncio.sleep(self._due_at - now)
-                self._note(max(0.0, monotonic_s() - self._due_at))
+            await asyncio.sleep(seconds)
         finally:
-            self._due_at = inf
+            self._sleepers -= 1
 
     def unseen_s(self) -> float:
         """The turn that is under way counts in full."""
         return TURNS_FOR_AN_ANSWER * max(self._turn_s * self._kept(), monotonic_s() - self._due_at)
 
-    def _note(self, late_s: float) -> None:
+    def _set_timer(self) -> None:
+        self._due_at = monotonic_s() + STEP_S
+        asyncio.get_running_loop().call_later(STEP_S, self._note)
+
+    def _note(self) -> None:
+        late_s = max(0.0, monotonic_s() - self._due_at)
         self._turn_s = late_s + (self._turn_s - late_s) * self._kept()
-        self._noted_at = monotonic_s()
+        self._noted_at, self._due_at = monotonic_s(), inf
+        if self._sleepers or self._was_wanted:
+            self._set_timer()
+        self._was_wanted = self._sleepers > 0
 
     def _kept(self) -> float:
         return exp((self._noted_at - monotonic_s()) / REMEMBERED_S)

@@ -86,7 +86,7 @@ class Transmitter:
     ) -> bool:
         """Send what fits in one transaction. False if the server fails for longer than that."""
         self._is_abandoned, self._sealed_ms, self.refused = False, sealed_ms, set()
-        self.conduct.begin(is_present=patience_s > 0)
+        self.conduct.begin(is_present=patience_s > 0, is_connected=self.is_connected)
         try:
             return await self._deliver(edus, pdus, patience_s)
         finally:
