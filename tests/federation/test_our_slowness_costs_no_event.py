@@ -242,6 +242,17 @@ async def test_a_server_that_holds_up_its_own_replay_holds_up_no_cut(
     await eventually(lambda: is_cut_whole(rig, room_id))
 
 
+async def test_nor_does_one_that_promptly_makes_us_repeat_our_work(rig, peer, stall, reports):
+    """It shows each batch's last event at once, and drops an earlier one."""
+    room_id, peer.ignored = await miss(rig.local, peer, BODIES), BODIES[::11]
+    peer.can_pull = peer.needs_parents = False
+    stall(window.Window, "_ancestors")
+    peer.start_sender()
+    await eventually(peer.bodies)
+    await reports()
+    await eventually(lambda: is_cut_whole(rig, room_id), 15)
+
+
 async def test_nor_does_one_that_fails(rig, peer):
     async def fail(transaction):
         return 503

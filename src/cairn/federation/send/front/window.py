@@ -222,6 +222,7 @@ class Window:
                     names = unshown[0].event.room_id, self._questions.server
                     await self._context.call(note_doubts, *names, [pdu.number for pdu in unshown])
                 return []
+            self._note_late()
             if tries >= TRIES or (tries >= FEW_TRIES and not await self._may_be_stuck(unshown)):
                 return unshown
             if dropped and not blind_tries:
