@@ -5,6 +5,7 @@ import msgspec
 ROSTER_KEY = b"n/roster"
 MAX_STORAGE_NODES = 31
 
+_EXCHANGE = 7
 _LOG_CLIENT, _LOG_PEER, _LEDGER, _LOG_SPARE, _FIRST_WORKER = 1, 2, 8, 9, 10
 _POLLS, _TLS_POLLS = 76, 77
 
@@ -47,6 +48,10 @@ class NodeEntry(msgspec.Struct, frozen=True):
     @property
     def ledger_address(self) -> str:
         return self.address(_LEDGER)
+
+    @property
+    def exchange_address(self) -> str:
+        return self.address(_EXCHANGE)
 
     @property
     def log_spare_address(self) -> str:

@@ -54,7 +54,7 @@ from cairn.cluster.subscriptions.hints import SENDERS, HintSender
 from cairn.cluster.subscriptions.serving import subscription_handlers
 from cairn.net.rpc.connection import Connection, Handler, pack
 from cairn.net.rpc.peers import RELAY, Dialer, Server
-from cairn.runtime.clock import elapsed_s, monotonic_s, now_ms, wall_s
+from cairn.runtime.clock import beat_clock_s, elapsed_s, monotonic_s, now_ms
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.scheduler import scheduler
 from cairn.runtime.tasks import Tasks
@@ -288,7 +288,7 @@ class Worker:
         """Workers whose clocks agree beat together, and so share their calls to the log."""
         with suppress(Unavailable):
             await self.beat(can_wait=True)
-        await asyncio.sleep(BEAT_INTERVAL_S - wall_s() % BEAT_INTERVAL_S)
+        await asyncio.sleep(BEAT_INTERVAL_S - beat_clock_s() % BEAT_INTERVAL_S)
 
     async def _beat(self, can_wait: bool) -> None:
         if elapsed_s() > self._heartbeat.lease_end + CUT_OFF_S:

@@ -16,6 +16,7 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home, SetupError
 from cairn.cluster.front_roles import Role
 from cairn.cluster.settings import Settings
+from cairn.node.exchange_joining import join_exchange
 from cairn.node.features import load_features
 from cairn.node.process_logs import start_logging
 from cairn.node.settings import ProcessSettings
@@ -68,7 +69,8 @@ def run_worker(serve: Callable[[Assignment], Coroutine[Any, Any, None]]) -> None
         signal.signal(number, signal.SIG_IGN)
     gc.disable()
     assignment = msgspec.json.decode(sys.stdin.buffer.read(), type=Assignment)
-    start_logging(assignment.name, Settings(assignment.settings).of(ProcessSettings).log_level)
+    processes = Settings(assignment.settings).of(ProcessSettings)
+    start_logging(assignment.name, processes.log_level)
     load_features()
     gc.freeze()
     gc.set_threshold(*GC_THRESHOLDS)
@@ -77,6 +79,9 @@ def run_worker(serve: Callable[[Assignment], Coroutine[Any, Any, None]]) -> None
     async def run() -> None:
         tasks = Tasks()
         tasks.repeat(spare_memory.Fitter().fit_classes, spare_memory.INTERVAL_S)
+        charter = Home(Path(assignment.home)).read_charter()
+        tick_ms = processes.exchange_tick_ms
+        join_exchange(charter, assignment.node, assignment.supervisor_socket, tick_ms)
         await serve(assignment)
 
     # Native threads may still call into the interpreter, so it is not taken apart.

@@ -63,6 +63,7 @@ class LedgerProcess:
             home=str(access.home.path),
             directory=str(directory.ledger),
             crowded_bytes=min(allowances(charter).log // 4, MOST_LEDGER_BYTES),
+            node=entry.name,
             host=entry.host,
             address=bind_address(charter, entry.ledger_address),
             local_address=self._address,

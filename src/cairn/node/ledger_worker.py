@@ -19,6 +19,8 @@ from cairn.cluster.commit.ledger_service import serve_ledger
 from cairn.cluster.deployment.home import Home
 from cairn.cluster.deployment.live_credentials import LiveCredentials
 from cairn.net.rpc.peers import Server, remote
+from cairn.node.exchange_host import ExchangeHost
+from cairn.node.exchange_joining import join_exchange
 from cairn.node.process_logs import start_logging
 from cairn.runtime.clock import monotonic_s
 from cairn.storage.ledger import Ledger
@@ -31,6 +33,7 @@ class LedgerAssignment(msgspec.Struct, frozen=True):
     home: str
     directory: str
     crowded_bytes: int
+    node: str
     host: str
     address: str
     local_address: str
@@ -78,6 +81,9 @@ async def _serve(assignment: LedgerAssignment) -> None:
     except OSError as error:
         sys.exit(f"Cannot listen on {assignment.address}: {error.strerror}.")
     ledger = Ledger(Path(assignment.directory), assignment.crowded_bytes, _doze)
+    exchange = ExchangeHost(home, assignment.node, credentials)
+    await exchange.start(assignment.local_address)
+    join_exchange(home.read_charter(), assignment.node, assignment.local_address, 0)
     serve_ledger(server, ledger)
     server.provide(Hosted(ledger, credentials), tend, release, draw_boot)
     await server.listen(assignment.local_address, None)

@@ -25,6 +25,11 @@ class ProcessSettings(Section, frozen=True):
     10 saves about 5% of the workers' CPU, and 25 about 11%. It is off because each reply is then
     about that much later. Use it where CPU costs more than latency. See journal/cheap-requests.md.
     """
+    exchange_tick_ms: Annotated[int, Meta(ge=0, le=50)] | None = None
+    """How long messages to other nodes wait, to share a packet. 0 is never.
+
+    Unless it is set, they wait 8 ms while a large cluster is busy. See journal/exchange.md.
+    """
     log_level: Literal["debug", "info", "warning", "error"] = "info"
 
 

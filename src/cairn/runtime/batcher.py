@@ -8,7 +8,7 @@ from collections.abc import Callable
 from math import floor, inf, log2
 from weakref import WeakKeyDictionary
 
-from cairn.runtime.clock import wall_s
+from cairn.runtime.clock import beat_clock_s
 from cairn.runtime.load import load
 
 LONGEST_BEAT_S = 0.2
@@ -25,11 +25,13 @@ Flush = Callable[[], None]
 class Gatherer:
     """For messages that no client is waiting for. They leave for all peers together, on a beat.
 
-    Beats are halvings of the longest and follow the wall clock, so that frames from different
+    Beats are halvings of the longest and follow a shared clock, so that frames from different
     processes also arrive together. Only the saving depends on clocks agreeing.
     """
 
     def __init__(self) -> None:
+        self.is_ticking = False
+        """The cluster is busy. A worker would spend what the ticks save on more frequent pushes."""
         self._longest_s = inf
         self._due: list[Flush] = []
         self._links: list[Flush] = []
@@ -41,7 +43,8 @@ class Gatherer:
 
     def beat_s(self) -> float:
         """Zero while the process has CPU to spare."""
-        hold_s = min(self._longest_s, load.hold_s(LONGEST_BEAT_S))
+        is_held = self.is_ticking and self._longest_s < inf
+        hold_s = min(self._longest_s, LONGEST_BEAT_S if is_held else load.hold_s(LONGEST_BEAT_S))
         if hold_s < SHORTEST_BEAT_S:
             return 0.0
         return SHORTEST_BEAT_S * 2.0 ** floor(log2(hold_s / SHORTEST_BEAT_S))
@@ -60,7 +63,7 @@ class Gatherer:
         """
         if far_beat_s:
             beat_s = max(far_beat_s, self.beat_s())
-            wait_s = beat_s - (wall_s() + EARLY_TIMER_S) % beat_s + EARLY_TIMER_S
+            wait_s = beat_s - (beat_clock_s() + EARLY_TIMER_S) % beat_s + EARLY_TIMER_S
             asyncio.get_running_loop().call_later(wait_s, flush)
         else:
             self._links.append(flush)
@@ -72,7 +75,7 @@ class Gatherer:
         self._is_scheduled = True
         loop = asyncio.get_running_loop()
         if beat_s := self.beat_s():
-            loop.call_later(beat_s - wall_s() % beat_s, self._beat)
+            loop.call_later(beat_s - beat_clock_s() % beat_s, self._beat)
         else:
             loop.call_soon(self._beat)
 
@@ -113,7 +116,7 @@ def next_round(
 ) -> tuple[float, float]:
     """How long to wait for a round, and the period of the cycle that it falls on, or zero.
 
-    A busy process rounds its spacing to `longest_s` or to half of that, and follows the wall clock,
+    A busy process rounds its spacing to `longest_s` or to half of that, and follows that clock,
     so that its rounds meet those of others. A round that its spacing does not hold never waits.
     """
     held_s = min(spacing_s, load.hold_s(longest_s))
@@ -121,7 +124,7 @@ def next_round(
         return max(wanted_in_s, allowed_in_s), 0.0
     cycle_s = longest_s / 2 if held_s < 0.75 * longest_s else longest_s
     early_s = max(wanted_in_s, allowed_in_s - cycle_s / 2)
-    return early_s + -(wall_s() + early_s) % cycle_s, cycle_s
+    return early_s + -(beat_clock_s() + early_s) % cycle_s, cycle_s
 
 
 _gatherers: WeakKeyDictionary[asyncio.AbstractEventLoop, Gatherer] = WeakKeyDictionary()

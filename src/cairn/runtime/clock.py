@@ -24,5 +24,21 @@ def wanted_cpu_s() -> float:
     return cpu_s()
 
 
+_beat_offset_s: float | None = None
+
+
+def beat_clock_s() -> float:
+    """For work that is cheaper when all nodes do it at once. Nothing about safety may rest on it.
+
+    It is the clock that the nodes' exchanges share, since wall clocks may differ by many ticks.
+    """
+    return wall_s() if _beat_offset_s is None else monotonic_s() + _beat_offset_s
+
+
+def follow_beat_clock(offset_s: float) -> None:
+    global _beat_offset_s
+    _beat_offset_s = offset_s
+
+
 def now_ms() -> int:
     return int(wall_s() * 1000)

@@ -4,6 +4,7 @@ A frame is a version byte, a 4-byte length and a MessagePack list of messages. E
 one turn of the event loop shares a frame, and messages arrive in the order they were sent.
 Under load, notices and unhurried calls are batched: see `batcher`. Such a call has a negative
 number, which lets its reply wait too. A caller may withdraw a call: see `runtime.abandonment`.
+While the whole cluster is busy, frames between nodes take a second way: see `exchange_path`.
 """
 
 import asyncio
@@ -19,6 +20,8 @@ from typing import Any, Protocol, cast
 import msgspec
 from msgspec import Raw
 
+from cairn.net.rpc.exchange_line import line_of
+from cairn.net.rpc.exchange_path import ExchangePath, Offer
 from cairn.net.rpc.marker import marker
 from cairn.protocol.errors import MatrixError, retry_later, too_large
 from cairn.runtime.abandonment import Abandoned, await_reply, is_abandoned
@@ -50,6 +53,8 @@ RECALL_POLL_S = 0.02
 
 _CALL, _REPLY, _REFUSAL, _UNAVAILABLE, _PING, _PONG = range(6)
 _WITHDRAWAL, _WITHDRAWN_CALL, _ABANDONED, _MARKER, _ANNOUNCEMENT = range(6, 11)
+_OFFER, _AGAIN = 11, 12
+"""Of the second way. They come in frames of their own, which are not counted."""
 _HEADER = struct.Struct(">BI")
 _LINGER = struct.Struct("ii")
 _TCP_INFO = struct.Struct("xxB")
@@ -123,6 +128,14 @@ class Connection(asyncio.Protocol):
         self._silent_pings = 0
         self._is_watching = False
         self._onward: Connection | None = None
+        self._path: ExchangePath | None = None
+        self._frames_sent = self.frames_taken = 0
+        self._needs_own_socket = False
+
+    @property
+    def far_node(self) -> int:
+        """The number by which exchanges know the far end's node. Zero until it has offered."""
+        return self._path.far_node if self._path else 0
 
     @property
     def is_silent(self) -> bool:
@@ -159,7 +172,7 @@ class Connection(asyncio.Protocol):
             return await await_reply(reply, partial(self._withdraw, number))
         except (asyncio.CancelledError, Unavailable):
             if is_read and number:
-                self._send(_WITHDRAWAL, number, "", NOTHING)
+                self._send_withdrawal(number)
             raise
         finally:
             self._reads.discard(number)
@@ -173,6 +186,7 @@ class Connection(asyncio.Protocol):
         if not self.is_open:
             return False
         sent = self._written_bytes - self._transport.get_write_buffer_size()
+        sent -= self._path.kept_bytes if self._path else 0
         while self._metered and self._metered[0][0] <= sent:
             self._metered_bytes -= self._metered.popleft()[1]
         return self._metered_bytes > CONGESTED_BYTES
@@ -186,8 +200,15 @@ class Connection(asyncio.Protocol):
         if number in self._awaited:
             self._awaited[number] = callback
 
-    def _withdraw(self, number: int) -> None:
+    def _send_withdrawal(self, number: int) -> None:
+        """On the one socket, a call that is held up is read together with its withdrawal."""
+        self._needs_own_socket = True
         self._send(_WITHDRAWAL, number, "", NOTHING)
+
+    def _withdraw(self, number: int) -> None:
+        self._send_withdrawal(number)
+        if self._path:
+            self._path.recall()
         is_watched = bool(self._withdrawn)
         self._withdrawn.add(number)
         if not is_watched:
@@ -242,6 +263,7 @@ class Connection(asyncio.Protocol):
         elif number:
             self._awaited.pop(number, None)
             if is_large := len(body) > LARGE_REPLY_BYTES:
+                self._needs_own_socket = True
                 self._send(_ANNOUNCEMENT, 0, "", pack(number))
                 self._flush()
             self._send(_REPLY, number, "", body, number < 0)
@@ -276,6 +298,8 @@ class Connection(asyncio.Protocol):
     def close(self) -> None:
         self._is_wanted = False
         if self.is_open:
+            if self._path and not self._calls:  # Or the socket's end would overtake its replies.
+                self._path.resend()
             self.reset_at_end(bool(self._calls) or self._onward is not None)
             self._transport.abort()
             self.connection_lost(None)
@@ -296,6 +320,9 @@ class Connection(asyncio.Protocol):
         if not self.is_open:
             return
         self.is_open = False
+        if self._path:
+            self._path.close()
+            self._path = None  # It refers to this connection, and cycles are collected late.
         calls, self._calls = self._calls, {}
         for reply, _ in calls.values():
             if not reply.done():
@@ -320,6 +347,22 @@ class Connection(asyncio.Protocol):
         else:
             self._received += data
             is_sound = self._take_frames(messages)
+        self._dispatch(messages, is_sound and self._take_waiting(messages))
+
+    def take_waiting_frames(self) -> None:
+        messages: list[tuple[int, int, str, Raw]] = []
+        is_sound = self._take_waiting(messages)
+        if messages:
+            self._silent_pings = 0
+        self._dispatch(messages, is_sound)
+
+    def _take_waiting(self, messages: list[tuple[int, int, str, Raw]]) -> bool:
+        while self._path and (frame := self._path.waiting.pop(self.frames_taken, None)):
+            if not self._take_frame(frame, messages):
+                return False
+        return True
+
+    def _dispatch(self, messages: list[tuple[int, int, str, Raw]], is_sound: bool) -> None:
         # First, or a call that was held up would run though its withdrawal has come with it.
         for kind, number, _, _ in messages:
             if kind == _CALL and number:
@@ -359,6 +402,7 @@ class Connection(asyncio.Protocol):
                 busy = retry_later("The server has no room for so large a reply", RETRY_AFTER_MS)
                 messages.append((_REFUSAL, number, "", _pack_refusal(busy)))
                 self._bytes_to_skip = end
+                self.frames_taken += 1
                 continue
             if len(received) < end:
                 break
@@ -370,13 +414,49 @@ class Connection(asyncio.Protocol):
 
     def _take_frame(self, frame: bytes, messages: list[tuple[int, int, str, Raw]]) -> bool:
         try:
-            messages += (decoded := _decode_frame(frame))
-            if decoded and decoded[-1][0] == _ANNOUNCEMENT:
+            decoded = _decode_frame(frame)
+            last_kind = decoded[-1][0] if decoded else _CALL
+            if last_kind == _AGAIN:
+                return self._take_again(decoded, messages)
+            if last_kind == _OFFER:
+                offer = msgspec.msgpack.decode(decoded[-1][3], type=Offer)
+                if path := self.offer_exchange():
+                    path.take_offer(offer)
+                return True
+            self.frames_taken += 1
+            messages += decoded
+            if last_kind == _ANNOUNCEMENT:
                 self._announced = msgspec.msgpack.decode(messages.pop()[3], type=int)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
             logger.error("Refused a malformed frame")
             return False
         return True
+
+    def _take_again(
+        self, copies: list[tuple[int, int, str, Raw]], messages: list[tuple[int, int, str, Raw]]
+    ) -> bool:
+        for _, place, _, frame in copies:
+            if not self._path or place > self.frames_taken:
+                logger.error("Refused a frame that is out of its place")
+                return False
+            self._path.waiting.pop(place, None)
+            if place == self.frames_taken:
+                messages += _decode_frame(frame)
+                self.frames_taken += 1
+        return True
+
+    def offer_exchange(self) -> ExchangePath | None:
+        """Once both ends have, frames may go that way. Never for a connection that is spliced."""
+        if not self._path and self.is_open and (line := line_of(self._loop)):
+            self._path = ExchangePath(line, self)
+        return self._path
+
+    def write_offer(self, offer: Offer) -> None:
+        self._write_frame(_encode([(_OFFER, 0, "", pack(offer))]))
+
+    def write_again(self, frames: list[tuple[int, bytes]]) -> None:
+        self._written_bytes -= sum(len(frame) for _, frame in frames)
+        self._write_frame(_encode([(_AGAIN, place, "", Raw(frame)) for place, frame in frames]))
 
     def _note_withdrawal(self, number: int) -> None:
         if callback := self._awaited.pop(number, None):
@@ -402,7 +482,10 @@ class Connection(asyncio.Protocol):
                 self._gatherer.schedule_link(self._end_gathering, self.far_beat_s)
         elif not self._is_hurrying:
             self._is_hurrying = True
-            self._loop.call_soon(self._flush)
+            if (path := self._path) and path.is_usable:
+                path.line.before_flush(self._flush)
+            else:
+                self._loop.call_soon(self._flush)
         self._unsent.append((kind, number, name, body))
         self._unsent_bytes += len(body)
         if self._unsent_bytes > FRAME_TARGET_BYTES:
@@ -419,8 +502,15 @@ class Connection(asyncio.Protocol):
             if self._sent_marker != marker.number:
                 self._sent_marker = marker.number
                 messages.insert(0, (_MARKER, marker.number, "", NOTHING))
-            frame = _encode(messages)
-            self._write(_HEADER.pack(WIRE_VERSION, len(frame)) + frame)
+            frame, path = _encode(messages), self._path
+            if path and path.carry(self._frames_sent, frame, self._needs_own_socket):
+                self._written_bytes += len(frame)
+            else:
+                self._write_frame(frame)
+            self._frames_sent, self._needs_own_socket = self._frames_sent + 1, False
+
+    def _write_frame(self, frame: bytes) -> None:
+        self._write(_HEADER.pack(WIRE_VERSION, len(frame)) + frame)
 
     def _write(self, data: bytes) -> None:
         if not self.is_open or self._transport.is_closing():

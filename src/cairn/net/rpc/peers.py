@@ -245,6 +245,7 @@ class Dialer:
     async def _dial(self, address: str) -> Connection:
         try:
             connection = await self.open(address)
+            connection.offer_exchange()
         except Unavailable as error:
             if not (detour := self.detour_to(address)):
                 raise
@@ -268,6 +269,7 @@ class Dialer:
         if detour := self.detour_to(address):
             try:
                 connection = await self.open(address)
+                connection.offer_exchange()
             except Unavailable:
                 connection = await self._open_through(detour, address)
             del self._doubting[address]
