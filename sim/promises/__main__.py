@@ -73,6 +73,7 @@ def cli() -> None:
 @click.option("--expire", is_flag=True, help="End with expired anchors. Needs --hosts.")
 @click.option("--seconds", default=math.inf, help="Start no fault later than this.")
 @click.option("--program", type=_EXISTING, help="Another build's `cairn` command.")
+@click.option("--set", "settings", multiple=True, metavar="TABLE.KEY=VALUE", help="A setting.")
 def local(
     out: Path,
     nodes: int,
@@ -84,6 +85,7 @@ def local(
     hosts: bool,
     expire: bool,
     program: Path | None,
+    settings: tuple[str, ...],
     **given: Any,
 ) -> None:
     """Start a cluster here, and put it through faults that are named or drawn from the seed."""
@@ -100,7 +102,7 @@ def local(
         schedule,
         nodes,
         engine,
-        settings={"processes.fronts": str(fronts)},
+        settings={"processes.fronts": str(fronts)} | dict(s.partition("=")[::2] for s in settings),
         program=program,
         seconds=seconds,
         has_hosts=hosts,
