@@ -38,7 +38,7 @@ async def test_a_busy_process_sends_on_the_beat_unless_something_is_urgent(monke
         connection.reply(number, body)
 
     first, wire = joined({"hear": hear})
-    monkeypatch.setattr(gathering, "wall_s", lambda: -1e12)
+    monkeypatch.setattr(gathering, "beat_clock_s", lambda: -1e12)
     monkeypatch.setattr(gathering, "LONGEST_BEAT_S", 1e15)
     monkeypatch.setattr(gathering.load, "busy_share", lambda: 0.0)
     assert await first.call("hear", pack(1), can_wait=True) == pack(1)
@@ -58,7 +58,7 @@ async def test_a_busy_process_sends_on_the_beat_unless_something_is_urgent(monke
 def starts_of_rounds(monkeypatch, share, first_s, late_s):
     """When a process that always has work means to start rounds, each of which is `late_s` late."""
     now, starts = first_s, []
-    monkeypatch.setattr(gathering, "wall_s", lambda: now)
+    monkeypatch.setattr(gathering, "beat_clock_s", lambda: now)
     monkeypatch.setattr(gathering.load, "busy_share", lambda: share)
     while now < 1000:
         spacing_s = gathering.load.hold_s(24)
@@ -90,7 +90,7 @@ async def test_an_idle_process_sends_a_busy_one_its_notices_with_the_next_call(m
     monkeypatch.setattr(gathering.load, "busy_share", lambda: 0.0)
     near.far_beat_s = gathering.SHORTEST_BEAT_S
     assert await near.call("hear", pack(0), can_wait=True) == pack(0)
-    monkeypatch.setattr(gathering, "wall_s", lambda: 0.0)
+    monkeypatch.setattr(gathering, "beat_clock_s", lambda: 0.0)
     near.far_beat_s = 3600.0
     for number in (1, 2):
         near.notify("hear", pack(number))

@@ -29,7 +29,7 @@ async def test_a_full_process_has_a_long_beat_only_for_many_listeners(
     gatherer.fit_to(listeners)
     with monkeypatch.context() as patch:
         patch.setattr(batcher.load, "busy_share", lambda: 1.0)
-        patch.setattr(batcher, "wall_s", lambda: 0.0)
+        patch.setattr(batcher, "beat_clock_s", lambda: 0.0)
         patch.setattr(asyncio.get_running_loop(), "call_later", lambda s, _: waits.append(s))
         gatherer.schedule(lambda: None)
     assert waits == [pytest.approx(beat_s)]

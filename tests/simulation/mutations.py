@@ -9,7 +9,8 @@ from cairn.cluster.directory import DRAINED_KEY, encode
 from cairn.cluster.ownership import controller
 from cairn.cluster.ownership.handover import Handovers
 from cairn.cluster.shard import shard
-from tests.simulation import trial, world
+from cairn.net.rpc import connection
+from tests.simulation import exchanges, trial, world
 
 
 def reply_without_the_lease():
@@ -35,6 +36,28 @@ def retries_run_again():
 def firewalls_refuse():
     """No fault of the server's."""
     world.World.firewalls_refuse = True
+
+
+def frames_go_through_exchanges():
+    """No fault of the server's. The exchanges have faults of their own, beside all the others."""
+
+    async def run(self):
+        model = exchanges.Exchanges(self.world)
+        self.world.on_start = exchanges.join
+        await original(self)
+        self.counts += model.counts
+
+    original, trial.Trial.run = trial.Trial.run, run
+
+
+def copies_are_taken_twice():
+    def take_again(self, copies, messages):
+        for _, place, _, frame in copies:
+            messages += connection._decode_frame(frame)
+            self.frames_taken = max(self.frames_taken, place + 1)
+        return True
+
+    connection.Connection._take_again = take_again
 
 
 def nodes_keep_draining():

@@ -43,6 +43,15 @@ def test_no_reply_is_stale_when_owners_are_cut_off_with_their_readers(network):
     assert trial(0, "owners_are_stranded", *network)["wrong"] == {}
 
 
+@pytest.mark.parametrize(
+    "case", ["0", "1", "2 nodes_keep_draining", "3 owners_are_stranded firewalls_refuse"]
+)
+def test_no_reply_is_wrong_when_frames_go_through_exchanges_that_fail(case):
+    outcome = trial(*case.split(), "frames_go_through_exchanges")
+    assert outcome["wrong"] == {}
+    assert outcome["checks"]["exchanged"] > 1000
+
+
 def test_a_seed_replays_exactly():
     assert trial(8) == trial(8)
 

@@ -61,6 +61,7 @@ class Process(asyncio.SelectorEventLoop):
         self.pipes, self._thread_free_at = [], 0.0
         super().__init__(_NoWaiting())
         world.processes[name] = self
+        world.on_start(self)
 
     def time(self):
         return now
@@ -154,15 +155,20 @@ class World:
         self.processes, self.listeners = {}, {}
         self.cut_off = set()
         """These reach only each other."""
+        self.on_every_side = set()
+        self.on_start = lambda process: None
         self._dead = []
 
     def can_reach(self, one, other):
+        if one in self.on_every_side or other in self.on_every_side:
+            return True
         return (one in self.cut_off) == (other in self.cut_off)
 
     def reset_crossing_connections(self):
         """If firewalls refuse. Those who are cut off notice nothing."""
         names = self.cut_off
         outside = [process for name, process in self.processes.items() if name not in names]
+        outside = [process for process in outside if process.name not in self.on_every_side]
         for pipe in [pipe for process in outside for pipe in process.pipes]:
             if self.firewalls_refuse and pipe.other.process.name in names and not pipe.is_closed:
                 pipe.abort()
