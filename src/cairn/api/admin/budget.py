@@ -1,5 +1,6 @@
 """The disk budget, compaction and verification."""
 
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from itertools import zip_longest
 from typing import Annotated
@@ -136,7 +137,8 @@ async def put_rule(request: Request, room_id: str) -> Reply:
 
 @route("POST", ADMIN + "/rooms/{room_id}/compact", for_admins)
 async def compact(request: Request, room_id: str) -> Reply:
-    return await _compact(request, room_id, await request.json(_Compaction, empty=b"{}"))
+    cut = await _cutter(request, await request.json(_Compaction, empty=b"{}"))
+    return await cut(room_id)
 
 
 @route("POST", ADMIN + "/compact", for_admins)
@@ -147,14 +149,17 @@ async def compact_several(request: Request) -> Reply:
     an error, since that would hide what has been cut.
     """
     wish, deadline = await request.json(_Compactions), monotonic_s() + ANSWER_AFTER_S
-    done = [await _compact(request, room_id, wish) for room_id in wish.rooms[:1]]
+    cut = await _cutter(request, wish)
+    done = [await cut(room_id) for room_id in wish.rooms[:1]]
     with suppress(MatrixError, Unavailable):
         while len(done) < len(wish.rooms) and monotonic_s() < deadline:
-            done.append(await _compact(request, wish.rooms[len(done)], wish))
+            done.append(await cut(wish.rooms[len(done)]))
     return {"rooms": done}
 
 
-async def _compact(request: Request, room_id: str, wish: _Compaction) -> dict[str, object]:
+async def _cutter(
+    request: Request, wish: _Compaction
+) -> Callable[[str], Awaitable[dict[str, object]]]:
     """With no limit given, it keeps what is younger than `history.min_age`."""
     front, age_ms = request.front, wish.older_than_ms
     if age_ms is None and wish.keep_newest is None:
@@ -163,12 +168,16 @@ async def _compact(request: Request, room_id: str, wish: _Compaction) -> dict[st
     if is_spared := grace_ms > (age_ms or 0):
         age_ms = grace_ms
     before_ms = max(1000, await time_ago(front, age_ms)) if age_ms else None
-    room_id = await _room_id(request, room_id)
-    request.is_dispensable = True
-    done = await front.service(ByHand).compact(
-        room_id, wish.keep_newest, before_ms, wish.dry_run, wish.unless_exempt
-    )
-    return asdict(done) | ({"spared_ms": grace_ms} if is_spared else {})
+
+    async def cut(room: str) -> dict[str, object]:
+        room_id = await _room_id(request, room)
+        request.is_dispensable = True
+        done = await front.service(ByHand).compact(
+            room_id, wish.keep_newest, before_ms, wish.dry_run, wish.unless_exempt
+        )
+        return asdict(done) | ({"spared_ms": grace_ms} if is_spared else {})
+
+    return cut
 
 
 @route("POST", ADMIN + "/reclaim", for_admins)
