@@ -26,6 +26,8 @@ The trial simply kept each count, so that compacted messages went on counting on
 What is unread in a thread is always its newest messages. So the count after a cut is the lesser of the old count and the messages that the cut leaves, and that number is the same for all readers.
 The shard reads it from the tallies, a row for 128 events, and pushes it with the cut.
 
+A first version also let the front deliver messages that a cut had just taken: only the voided count had sent such a reader to the shard. A test of `--at-once` showed it, and the front now looks for them by number.
+
 The shard is still asked by a reader with rules of their own or someone ignored, an unread highlight or state event, or over 100 unread threads, and in a room that keeps over about 250,000 messages.
 
 ## Collections

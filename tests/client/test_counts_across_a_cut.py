@@ -92,6 +92,15 @@ async def test_after_a_cut_of_messages_that_it_had_yet_to_count(front):
     await front.ada_says(10)
     await front.cut()
     await front.ada_says(1)
+    assert not front.goes_on_from(unread)
+
+
+async def test_not_after_a_cut_of_messages_that_it_had_counted(front):
+    await front.ada_says(10)
+    unread = await front.count()
+    await front.ada_says(2)
+    await front.cut()
+    await front.ada_says(1)
     assert front.goes_on_from(unread)
     assert unread.totals() == (await front.count()).totals() == (4, 0)
 

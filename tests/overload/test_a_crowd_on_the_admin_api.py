@@ -25,6 +25,7 @@ def body_for(path, values):
     bodies = {
         "/budget": {"budget_bytes": 50 * 10**9},
         "/free": {"owner": user, "dry_run": True},
+        "/v1/compact": {"keep_newest": 5, "rooms": []},
         "/compact": {"keep_newest": 5},
         "/redact": {"rooms": []},
         "_notice": {"user_id": user, "content": {"msgtype": "m.text", "body": "Hello"}},

@@ -144,9 +144,10 @@ def catch_up_count(unread: Unread, tail: Tail, view: View, viewer: Viewer, known
 
     That is usually the excerpt which the reader is being sent.
     """
-    is_cut = unread.through < tail.cut_at and (
-        bool(unread.counts) or _has_cut_lines(tail, unread.through)
-    )
+    is_cut = unread.through < tail.cut_at
+    if is_cut and tail.has_compacted_after(unread.through):
+        return False  # So the shard leaves those out of the timeline too, and says so.
+    is_cut &= bool(unread.counts)
     return _count_news(unread, tail, view, viewer, known) and (
         not is_cut or _leave_out_compacted(unread, tail, viewer)
     )
@@ -198,10 +199,6 @@ def _count_news(unread: Unread, tail: Tail, view: View, viewer: Viewer, known: E
         unread.add_many(MAIN_THREAD, excerpt.notifying, 0, excerpt.last_notifying)
     unread.through = tail.position
     return True
-
-
-def _has_cut_lines(tail: Tail, after: int) -> bool:
-    return any(chunk.lines and chunk.first <= tail.cut_at for chunk in tail.chunks_after(after))
 
 
 def _needs_shard(unread: Unread, tail: Tail, view: View, viewer: Viewer) -> bool:

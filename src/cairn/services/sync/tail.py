@@ -260,6 +260,10 @@ class Tail:
     def chunks_after(self, position: int) -> list[Chunk]:
         return self.chunks[bisect_right(self._ends, position) :]
 
+    def has_compacted_after(self, position: int) -> bool:
+        lines = self.after(position).lines
+        return any(isinstance(line, Line) and line.alert.number <= self._cut for line in lines)
+
     def after(self, position: int) -> Chunk:
         chunks = self.chunks_after(position)
         return joined(chunks, position) if chunks else _NO_CHUNK
