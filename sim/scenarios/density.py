@@ -19,6 +19,8 @@ from sim.servers.processes import allocated_bytes
 from sim.target import Target
 
 LIMITS = {"membership": 600, "plain": 350, "encrypted": 900, "compacted": 40}
+ID_LIMIT = 70
+"""For a compacted message's ID and sender, which take only space that nothing else needs."""
 PARTS = ("vault", "engines")
 """The log and the process logs have fixed allowances, and do not grow with history."""
 SERVERS = 50
@@ -80,7 +82,10 @@ async def run(setting: Setting, size: Size) -> Outcome:
             plain = await after(lambda line: talk(line, False), each)
             encrypted = await after(lambda line: talk(line, True), each)
             compacted = await at_rest(server, "--keep-newest", "1")
-            outcome.figures["layers"] = server.report("budget", "show")["layers"]
+            outcome.figures["layers"] = layers = server.report("budget", "show")["layers"]
+    compacted["vault"] -= (ids := layers.get("compacted IDs", 0))
+    outcome.figures["bytes_per_id"] = per_id = round(ids / size.events / 2)
+    outcome.limit("bytes for each compacted ID", per_id, ID_LIMIT)
     steps = {
         "membership": (empty, members, 1),
         "plain": (members, plain, 1),

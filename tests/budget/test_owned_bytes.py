@@ -13,6 +13,7 @@ from cairn.rooms.compaction.operations import compact_room
 from cairn.runtime.errors import Unavailable
 from cairn.services.budget import owned, recounting
 from tests.rigs.local import LocalCluster
+from tests.rigs.migrations import finish_migrations
 from tests.rooms.room_rig import new_room, say
 
 
@@ -66,6 +67,7 @@ async def test_a_count_that_ended_without_a_lease_is_made_again(tmp_path):
         return 1
 
     async with LocalCluster(tmp_path, shards=1) as local:
+        await local.on_shard(0, finish_migrations)  # Or one's reply could take the refusal.
         with pytest.raises(Unavailable):
             await local.on_shard(0, count)
         assert await local.on_shard(0, count) == 1

@@ -3,6 +3,7 @@ import asyncio
 import pytest
 
 from tests.rigs.local import LocalCluster
+from tests.rigs.migrations import finish_migrations
 
 
 @pytest.fixture
@@ -11,6 +12,7 @@ def on_shard(tmp_path):
 
     async def run(steps, directory):
         async with LocalCluster(tmp_path / directory, shards=1) as local:
+            await local.on_shard(0, finish_migrations)
             for step in steps:
                 await local.on_shard(0, step)
                 if step is not steps[-1]:

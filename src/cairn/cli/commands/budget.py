@@ -53,7 +53,7 @@ def set_size(size: int, directory: Path, yes: bool) -> None:
     if not (client.charter.is_standby and with_access(directory, partial(_set_on_standby, size))):
         wish = {"budget_bytes": size, "set_aside": yes}
         confirm_loss(yes, lambda: with_access(directory, partial(_judge, wish)))
-        client.call("PUT", f"{ADMIN}/budget", wish)
+        client.persist("PUT", f"{ADMIN}/budget", wish)
     click.echo(f"The budget is {format_size(size)}.")
     for warning in disk_room_warnings(client.charter, with_access(directory, gather_reports), size):
         click.echo(warning, err=True)
