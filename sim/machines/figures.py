@@ -12,6 +12,12 @@ def usage_report(usages: dict[str, list[Usage]]) -> Json:
     minutes = [_together(list(minute)) for minute in zip(*usages.values(), strict=True)]
     return {
         "by_minute": minutes,
+        "changes": sorted(
+            (at, host, message)
+            for host, own in usages.items()
+            for each in own
+            for at, message in each.changes
+        ),
         "by_host": {
             host: {
                 "busy_cores": round(fmean(each.busy_cores for each in own), 2),

@@ -1,8 +1,11 @@
 """One machine's node: running it, failing it on time, and measuring it from outside."""
 
 import os
+import re
 import signal
 import time
+from contextlib import suppress
+from datetime import datetime
 from pathlib import Path
 
 import msgspec
@@ -16,6 +19,7 @@ from sim.servers.processes import Programs, allocated_bytes, send_signal
 SAMPLE_SECONDS = 60.0
 _STOP_SECONDS = 60.0
 """As in the systemd unit."""
+_CHANGE = re.compile(rb"Shard \d+ is (moving|open at|taken)|(Start|Stopp)ing shard|This machine ")
 _PRELOAD_HOOK = Path(__file__).parents[2] / "tests" / "full_size" / "hook"
 
 
@@ -34,6 +38,8 @@ class Usage(msgspec.Struct):
     """Resident bytes, by program."""
     disk_bytes: int
     spending: Spending
+    changes: list[tuple[float, str]]
+    """What the node logged about moves, spare workers and its machine, by the wall clock."""
 
 
 class Node:
@@ -84,7 +90,7 @@ class Node:
 
 class _Sample:
     def __init__(self, programs: Programs) -> None:
-        self._programs = programs
+        self._programs, self._wall = programs, time.time()
         self._cpu = programs.cpu_by_process()
         self._at, times = time.monotonic(), psutil.cpu_times()
         self._busy = times.user + times.nice + times.system + times.irq + times.softirq
@@ -109,4 +115,17 @@ class _Sample:
             self._programs.memory_by_program(),
             allocated_bytes(directory),
             spending,
+            _changes(directory, earlier._wall, self._wall),
         )
+
+
+def _changes(nodes: Path, since: float, until: float) -> list[tuple[float, str]]:
+    found = []
+    for file in nodes.glob("*/process-logs/*"):
+        with suppress(OSError, ValueError):  # It has just been rotated, or its end is unfinished.
+            for entry in map(
+                msgspec.json.decode, filter(_CHANGE.search, file.read_bytes().splitlines())
+            ):
+                if since <= (at := datetime.fromisoformat(entry["time"]).timestamp()) < until:
+                    found.append((at, entry["message"]))
+    return sorted(found)

@@ -16,6 +16,7 @@ class Nodes:
     def __init__(self, count=12):
         self.rules = {f"n{number}": SpareWorkers(f"n{number}") for number in range(count)}
         self.idle = dict.fromkeys(self.rules, 1.5)
+        self.starved = set()
         self.spares_join_at, self.now, self.changes = {}, 0, 0
 
     def view(self, work):
@@ -25,10 +26,11 @@ class Nodes:
         for name in names:
             node = name.partition("/")[0]
             held = {index: work(index) for index, seat in enumerate(plan) if seat.owner == name}
-            load = LoadReport(1.0, held, idle_cores=self.idle[node])
+            is_starved = node in self.starved
+            load = LoadReport(1.0, held, is_starved=is_starved, idle_cores=self.idle[node])
             serving = dict.fromkeys(held, 0)
             workers[name] = WorkerInfo(
-                name, node, "", "", "", 99, 1, False, [], serving, [], load=load
+                name, node, "", "", "", 99, 1, is_starved, [], serving, [], load=load
             )
         return View(workers, plan)
 
@@ -50,26 +52,34 @@ def evenly(cores):
     return lambda _: cores / SHARDS
 
 
-@pytest.mark.parametrize(("cores", "workers"), [(0, 12), (6, 12), (9, 14), (10, 16), (30, 24)])
+@pytest.mark.parametrize(("cores", "workers"), [(0, 12), (8.5, 12), (10, 14), (11.5, 16), (30, 24)])
 def test_the_count_follows_the_load_and_falls_again(cores, workers):
     nodes = Nodes()
-    assert nodes.run(20, evenly(cores)) == nodes.run(600, evenly(cores)) == workers
-    assert nodes.run(900, evenly(3)) == 12
+    assert nodes.run(30, evenly(cores)) == nodes.run(600, evenly(cores)) == workers
+    assert nodes.run(120, evenly(3)) == 12
 
 
-@pytest.mark.parametrize("cores", [6, 7, 7.8, 8.5, 10])
+@pytest.mark.parametrize("cores", [6, 7, 8.5, 9, 10, 12])
 def test_noise_stops_no_worker_that_it_started(cores):
     nodes, chance = Nodes(), random.Random(1)
     for _ in range(100):
-        workers = nodes.run(20, evenly(cores * chance.uniform(0.92, 1.08)))
+        workers = nodes.run(30, evenly(cores * chance.uniform(0.92, 1.08)))
     assert nodes.changes == workers - 12
 
 
 def test_the_heirs_of_five_nodes_start_spares_where_cores_are_idle():
-    nodes = Nodes(7)
+    (nodes := Nodes()).run(60, evenly(7))
+    nodes.rules = dict(list(nodes.rules.items())[:7])
     nodes.idle |= {"n2": 2.0, "n4": 1.9, "n6": 1.8}
-    nodes.run(10, evenly(6))
+    nodes.run(10, evenly(7))
     assert set(nodes.spares_join_at) == {"n2", "n4", "n6"}
+
+
+def test_none_starts_for_a_burst_or_in_place_of_starved_machines():
+    nodes = Nodes()
+    assert nodes.run(15, evenly(12)) == nodes.run(10, evenly(8)) == 12
+    nodes.starved = {"n1", "n2"}
+    assert nodes.run(100, evenly(8)) == 12
 
 
 def test_none_starts_on_full_machines_or_for_a_shard_that_cannot_be_split():
