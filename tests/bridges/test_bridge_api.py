@@ -185,6 +185,50 @@ def test_only_a_bridge_can_date_an_event(ada, add):
         assert bot.ask("PUT", f"/rooms/{q(room)}/send/a.b/2?ts={bad}", {})[0] == 400
 
 
+def test_memberships_and_redactions_are_dated_too(ada, add):
+    bridge = add()
+    bob, cy, room = bridge.puppet("bob"), bridge.puppet("cy"), bridge.bot.room()
+    ada.join(room)
+
+    def date(who, path, **content):
+        event_id = who.ok("PUT", f"/rooms/{q(room)}/{path}?ts=1234", content)["event_id"]
+        return ada.ok("GET", f"/rooms/{q(room)}/event/{q(event_id)}")["origin_server_ts"]
+
+    changes = (bob, bob, "join"), (bridge.bot, cy, "invite"), (bridge.bot, bob, "leave")
+    for sender, target, membership in changes:
+        assert date(sender, f"state/m.room.member/{q(target.id)}", membership=membership) == 1234
+        assert ada.membership(room, target.id) == membership
+    assert date(bridge.bot, "send/m.room.redaction/1", redacts=ada.say(room)) == 1234
+    assert date(ada, f"state/m.room.member/{q(ada.id)}", membership="join", displayname="A") > 1234
+
+
+def test_two_bridges_may_choose_one_transaction_id_for_one_member(ada, add):
+    everyone, room = {"users": [{"regex": "@.*", "exclusive": False}]}, ada.room()
+    one, two = (Puppet(add(namespaces=everyone), ada.id) for _ in range(2))
+    sent = [who.say(room, txn="1") for who in (one, two, one)]
+    assert sent[0] == sent[2] != sent[1]
+
+
+def test_the_bot_lists_the_members_of_a_room_that_a_puppet_is_in(ada, add):
+    bridge, path = add(), f"/rooms/{q(room := ada.room())}/joined_members"
+    assert bridge.bot.ask("GET", path)[0] == 403
+    (bob := bridge.puppet("bob")).join(room)
+    assert bridge.bot.ok("GET", path)["joined"].keys() == {ada.id, bob.id}
+    assert add().bot.ask("GET", path)[0] == 403
+    bob.do(room, "leave")
+    assert bridge.bot.ask("GET", path)[0] == 403
+
+
+def test_with_no_device_it_proves_who_it_is_but_uploads_no_keys(server, add):
+    bridge = add()
+    assert code(bridge.bot.ask("POST", "/keys/upload", {})) == (400, "M_MISSING_PARAM")
+    token = bridge.bot.ok("POST", f"/user/{q(bridge.bot.id)}/openid/request_token", {})
+    path = f"/_matrix/federation/v1/openid/userinfo?access_token={q(token['access_token'])}"
+    assert call(server.port, "GET", path) == (200, {"sub": bridge.bot.id})
+    server.must("bridge", "remove", bridge.id)
+    assert call(server.port, "GET", path)[0] == 401
+
+
 def test_it_is_asked_for_unknown_aliases_and_users(server, ada, add):
     bridge = add()
 
@@ -297,6 +341,24 @@ def test_a_puppets_device_gets_its_keys_in_transactions(ada, add):
     assert device.sync()["to_device"]["events"] == [message]  # It has shown that it syncs.
     bob.ok("DELETE", "/devices/PHONE")
     assert ada.devices_of(bob.id) == []
+
+
+def test_a_member_whose_name_a_bridge_takes_still_gets_their_keys(server, ada, add):
+    (eve := Member(server, f"taken{secrets.token_hex(4)}")).sync()
+    taken = {"users": [{"regex": eve.id, "exclusive": True}]}
+    add(namespaces=taken, receive_ephemeral=True, **{"org.matrix.msc3202": True})
+    ada.ok("PUT", "/sendToDevice/a.b/eve", {"messages": {eve.id: {"*": {"n": 1}}}})
+    assert [each["content"] for each in eve.sync()["to_device"]["events"]] == [{"n": 1}]
+
+
+def test_it_gets_no_keys_for_a_puppet_whose_name_it_has_given_up(ada, add):
+    options = {"receive_ephemeral": True, "org.matrix.msc3202": True}
+    (bob := (first := add(**options)).puppet("bob")).ask("PUT", "/devices/PHONE", {})
+    narrowed = add(name=first.id, namespaces={}, **options)
+    ada.ok("PUT", "/sendToDevice/a.b/bob", {"messages": {bob.id: {"*": {}}}})
+    narrowed.bot.say(narrowed.bot.room(), "end")
+    narrowed.awaits("end")
+    assert narrowed.got("de.sorunome.msc2409.to_device") == []
 
 
 def test_a_bridge_replaces_cross_signing_keys_with_no_password(ada, add):

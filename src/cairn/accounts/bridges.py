@@ -6,6 +6,7 @@ https://spec.matrix.org/latest/application-service-api/
 
 import re
 from collections.abc import Iterable
+from hashlib import blake2b
 
 from msgspec import Struct
 
@@ -67,6 +68,8 @@ class Bridge:
         self.id, self.bot, self.url = registration.id, registration.bot, registration.url
         self.aliases, self.rooms = Names(registration.aliases), Names(registration.rooms)
         self._users, self._server = Names(registration.users), server_of(self.bot)
+        self.incarnation = "bridge-" + blake2b(self.id.encode(), digest_size=6).hexdigest()
+        """Of its requests that name no device. Two bridges can act as one member."""
 
     def has_user(self, user_id: str) -> bool:
         """It hears of this user, and may act as them."""

@@ -8,6 +8,7 @@ from cairn.rooms.history.cursors import position_token
 from cairn.rooms.history.pages import Walk
 from cairn.rooms.history.state_pages import Selection, read_state_event
 from cairn.rooms.views.filters import EVERYTHING, MAX_LIMIT, EventFilter, parse_event_filter
+from cairn.services.bridges.shard.interest import member_in
 from cairn.services.history import state, timeline
 from cairn.services.history.viewers import check_remembered, viewing
 from cairn.services.sync.homes import Homes
@@ -90,7 +91,10 @@ async def members(request: Request, who: Requester, room_id: str) -> Reply:
 
 @route("GET", ROOM + "/joined_members", for_members())
 async def joined_members(request: Request, who: Requester, room_id: str) -> Reply:
-    return Response(await state.joined_members(request.front, room_id, who.user_id))
+    front, reader = request.front, who.user_id
+    if who.bridge:  # The specification lets it ask if any of its users is in the room.
+        reader = await front.cluster.call(member_in, room_id, who.bridge.id, reader)
+    return Response(await state.joined_members(front, room_id, reader))
 
 
 @route("GET", "/_matrix/client/v3/joined_rooms", for_members())

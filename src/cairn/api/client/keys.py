@@ -10,6 +10,7 @@ from cairn.api.client.auth import (
 from cairn.api.client.interactive import Guarded, confirm_cross_signing_reset
 from cairn.api.http import Reply, Request, route
 from cairn.protocol.canonical import JsonObject
+from cairn.protocol.errors import missing_param
 from cairn.services.accounts.limits import KEY_CHANGE, LOOKUP
 from cairn.services.keys.claims import Claims, claim
 from cairn.services.keys.peers import DEFAULT_TIMEOUT_MS
@@ -35,6 +36,8 @@ class SigningKeys(Guarded):
 
 @route("POST", "/_matrix/client/v3/keys/upload", for_members(KEY_CHANGE))
 async def post_upload(request: Request, who: Requester) -> Reply:
+    if who.bridge and not who.device_id:
+        raise missing_param("device_id")
     return {"one_time_key_counts": await upload(request.front, who, await request.json(Upload))}
 
 

@@ -68,12 +68,10 @@ async def send(request: Request, who: Requester, room_id: str, type: str, txn_id
     _refuse_delay(request)
     content = await request.body(MAX_CONTENT_BYTES)
     sending = room_id, who.user_id, who.author, f"send/{type}", txn_id
+    front, call, ts = request.front, request.front.cluster.call, _date(request, who)
     if type == names.REDACTION:
-        return {
-            "event_id": await send_redaction(request.front, *sending, content, who.is_suspended)
-        }
-    call = request.front.cluster.call
-    if who.bridge and (ts := _date(request)) is not None:
+        return {"event_id": await send_redaction(front, *sending, content, who.is_suspended, ts)}
+    if ts is not None:
         return {"event_id": await call(send_message_at, *sending, type, content, ts)}
     return {"event_id": await call(send_message, *sending, type, content)}
 
@@ -98,7 +96,7 @@ async def put_state(
     request: Request, who: Requester, room_id: str, type: str, state_key: str = ""
 ) -> Reply:
     _refuse_delay(request)
-    front, sender = request.front, who.user_id
+    front, sender, ts = request.front, who.user_id, _date(request, who)
     body = await request.body(MAX_CONTENT_BYTES)
     if type == names.MEMBER:
         content = decode_object(body)
@@ -107,7 +105,9 @@ async def put_state(
             await _limit_entry(front, room_id, sender, membership)
         if membership == "leave" and state_key == sender:
             await invite_before_leaving(front, room_id, sender)
-        event_id = await change_membership(front, sender, room_id, state_key, membership, content)
+        event_id = await change_membership(
+            front, sender, room_id, state_key, membership, content, ts=ts
+        )
         if not event_id:
             raise forbidden("You are not in this room. Your request to enter it is cancelled")
         return {"event_id": event_id}
@@ -116,14 +116,14 @@ async def put_state(
     if type == CANONICAL_ALIAS:
         await check_canonical_aliases(front, room_id, decode_object(body))
     setting = room_id, sender, type, state_key, body
-    if who.bridge and (ts := _date(request)) is not None:
+    if ts is not None:
         return {"event_id": await front.cluster.call(send_state_at, *setting, ts)}
     return {"event_id": await front.cluster.call(send_state, *setting)}
 
 
-def _date(request: Request) -> int | None:
+def _date(request: Request, who: Requester) -> int | None:
     """A bridge may say when an event happened on its own network."""
-    if request.param("ts") is None:
+    if not who.bridge or request.param("ts") is None:
         return None
     if (ts := request.count("ts", 0)) > MAX_TIMESTAMP:
         raise invalid_param("ts is too large for an event")

@@ -32,8 +32,8 @@ def add(file: Path, directory: Path, as_json: bool) -> None:
     click.echo(f"{'Replaced' if reply['replaced'] else 'Added'} the bridge {new.id}, as {new.bot}.")
     if reply["members"]:
         click.echo(
-            "Warning: these accounts have passwords, and names that the bridge reserves: "
-            f"{', '.join(reply['members'])}. It can act as them, and they as its puppets."
+            "Warning: people sign in to these accounts, whose names the bridge reserves: "
+            f"{', '.join(reply['members'])}. It can act as them, and takes them for its own."
         )
     is_spread = not all(is_loopback(node.host) for node in client.charter.roster.nodes)
     if is_spread and is_loopback(urlsplit(new.url).hostname or ""):

@@ -58,6 +58,20 @@ def change_own_membership(
 
     If that is a leave which the room's server has taken, `decline` is its place.
     """
+    change = room_id, user_id, content, joined_rooms, held_elsewhere, decline
+    return change_own_dated(shard, *change, None)
+
+
+def change_own_dated(
+    shard: Shard,
+    room_id: str,
+    user_id: str,
+    content: bytes,
+    joined_rooms: list[str] | None,
+    held_elsewhere: str,
+    decline: Place | None,
+    ts: int | None,
+) -> str | Elsewhere | NeedsRooms:
     finish_migration(shard, rows.MIGRATION)
     fields = decode_object(content)
     if fields["membership"] in ("join", "knock"):
@@ -88,7 +102,7 @@ def change_own_membership(
             raise retry_later("An invite to that room is on its way", 1000)
         try:
             outcome = _change_here(
-                room, user_id, fields, joined_rooms, decline if is_crossing else None
+                room, user_id, fields, joined_rooms, decline if is_crossing else None, ts
             )
         except MatrixError as refusal:
             is_refused_join = fields["membership"] == "join" and refusal.status == 403
@@ -115,6 +129,7 @@ def _change_here(
     fields: JsonObject,
     joined_rooms: list[str] | None,
     decline: Place | None,
+    ts: int | None,
 ) -> str | Elsewhere | NeedsRooms:
     """A join goes beside a `decline` that our copy lacks only if it would stand after that."""
     allowed = restricted.allowed_rooms(room, user_id)
@@ -132,9 +147,11 @@ def _change_here(
         if set(allowed).isdisjoint(joined_rooms):
             raise forbidden("You are in none of the rooms whose members may join this one")
         fields[names.JOIN_AUTHORISER] = authoriser
-    if decline and not outranks(room, room.build(user_id, names.MEMBER, fields, user_id), decline):
+    if decline and not outranks(
+        room, room.build(user_id, names.MEMBER, fields, user_id, ts), decline
+    ):
         return Elsewhere(last_known=other_servers(room))
-    return set_state(room, user_id, names.MEMBER, user_id, fields)
+    return set_state(room, user_id, names.MEMBER, user_id, fields, ts)
 
 
 @command("rooms.change_other_membership", subject=membership_of("target"))
@@ -142,6 +159,18 @@ def change_other_membership(
     shard: Shard, room_id: str, sender: str, target: str, content: bytes, only_from: list[str]
 ) -> str:
     """`only_from` lists the memberships that the target may have now. Empty text is for none."""
+    return change_other_dated(shard, room_id, sender, target, content, only_from, None)
+
+
+def change_other_dated(
+    shard: Shard,
+    room_id: str,
+    sender: str,
+    target: str,
+    content: bytes,
+    only_from: list[str],
+    ts: int | None,
+) -> str:
     room, fields = room_of_member(shard, room_id), decode_object(content)
     if fields["membership"] == "invite":
         refuse_if_blocked(shard, room_id)
@@ -161,7 +190,7 @@ def change_other_membership(
         ):
             expected = "banned" if only_from == ["ban"] else "in the room"
             raise MatrixError(403, "M_FORBIDDEN", f"{target} is not {expected}")
-        return set_state(room, sender, names.MEMBER, target, fields)
+        return set_state(room, sender, names.MEMBER, target, fields, ts)
 
 
 def _is_being_invited(room: Room, user_id: str) -> bool:

@@ -18,6 +18,7 @@ from cairn.services.accounts.allowance import Allowances
 from cairn.services.accounts.invite_blocking import refuse_blocked_invite
 from cairn.services.accounts.profiles import member_fields, member_profile
 from cairn.services.bridges.front.asking import can_be_invited
+from cairn.services.bridges.shard.puppets import change_other_at, change_own_at
 from cairn.services.membership.front.driver import change_by_handshake
 from cairn.services.membership.front.invites import invite_remote
 
@@ -31,8 +32,13 @@ async def change_membership(
     content: JsonObject,
     via: Sequence[str] = (),
     only_from: Sequence[str] = (),
+    ts: int | None = None,
 ) -> str:
-    """Returns the ID of the member event that is then in force."""
+    """Returns the ID of the member event that is then in force.
+
+    `ts` is a bridge's date for it. One that goes by a handshake is dated now, since dates settle
+    which of two crossing handshakes stands.
+    """
     if not is_room_id(room_id):
         raise invalid_param(f"{room_id!r} is not a room ID")
     if not is_user_id(target):
@@ -49,7 +55,7 @@ async def change_membership(
         stored, known = await front.cluster.call(begin_own_change, sender, room_id, copied)
         if shows_profile:
             content = await _with_profile(front, sender, member_fields(stored), content)
-        return await _change_own(front, sender, room_id, content, via, known)
+        return await _change_own(front, sender, room_id, content, via, known, ts)
     if shows_profile:
         if not await can_be_invited(front, target):
             raise not_found(f"There is no user {target}")
@@ -58,10 +64,10 @@ async def change_membership(
         content = await _with_profile(front, sender, await member_profile(front, target), content)
     if membership == "invite" and not front.is_local(target):
         return await invite_remote(front, sender, room_id, target, content)
-    encoded = encode_checked(content, strict=False)
-    return await front.cluster.call(
-        members.change_other_membership, room_id, sender, target, encoded, list(only_from)
-    )
+    change = room_id, sender, target, encode_checked(content, strict=False), list(only_from)
+    if ts is not None:
+        return await front.cluster.call(change_other_at, *change, ts)
+    return await front.cluster.call(members.change_other_membership, *change)
 
 
 async def note_join(front: Front, user_id: str, room_id: str, chosen: JsonObject) -> None:
@@ -97,15 +103,19 @@ async def _change_own(
     content: JsonObject,
     via: Sequence[str],
     known: Membership | None,
+    ts: int | None,
 ) -> str:
     call, encoded = front.cluster.call, encode_checked(content, strict=False)
     remote = (known.membership, known.ending) if known and not known.room_position else ("", None)
-    outcome = await call(members.change_own_membership, room_id, user_id, encoded, None, *remote)
-    if isinstance(outcome, NeedsRooms):
-        joined = await call(rooms_of, user_id)
-        outcome = await call(
-            members.change_own_membership, room_id, user_id, encoded, joined, *remote
-        )
+
+    async def change_here(joined: list[str] | None) -> str | Elsewhere | NeedsRooms:
+        change = room_id, user_id, encoded, joined, *remote
+        if ts is not None:
+            return await call(change_own_at, *change, ts)
+        return await call(members.change_own_membership, *change)
+
+    if isinstance(outcome := await change_here(None), NeedsRooms):
+        outcome = await change_here(await call(rooms_of, user_id))
     if isinstance(outcome, Elsewhere):
         # Guesses are only for a client that names no other server.
         named = [server for server in via if server != front.server_name]

@@ -14,6 +14,7 @@ from cairn.protocol.canonical import decode_object, encode_checked
 from cairn.protocol.errors import MatrixError
 from cairn.protocol.names import REDACTION
 from cairn.rooms.actions.sending import has_sent, send_message
+from cairn.services.bridges.shard.puppets import send_message_at
 
 
 async def send_redaction(
@@ -25,14 +26,16 @@ async def send_redaction(
     txn_id: str,
     content: bytes,
     is_suspended: bool = False,
+    ts: int | None = None,
 ) -> str:
     if is_suspended:
         content = await _own_and_bare(front, room_id, user_id, content)
 
     async def send() -> str:
-        return await front.cluster.call(
-            send_message, room_id, user_id, device_id, endpoint, txn_id, REDACTION, content
-        )
+        sending = room_id, user_id, device_id, endpoint, txn_id, REDACTION, content
+        if ts is not None:
+            return await front.cluster.call(send_message_at, *sending, ts)
+        return await front.cluster.call(send_message, *sending)
 
     try:
         return await send()

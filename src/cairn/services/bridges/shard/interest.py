@@ -1,12 +1,15 @@
 """Which bridges hear of a room: those with a user in it, or with its ID or one of its aliases."""
 
+from collections.abc import Iterator
 from itertools import chain
 
 from cairn.accounts.bridges import Bridge, Registry, registry_of
+from cairn.cluster.shard.operations import operation
 from cairn.cluster.shard.shard import Shard
 from cairn.cluster.shard.tables import parts_of
 from cairn.rooms.actions.aliases import ALIASES_BY_ROOM, on_alias_change
 from cairn.rooms.model import StateChange
+from cairn.rooms.registry import open_room
 from cairn.rooms.room import Room
 from cairn.runtime.cache import Cache
 from cairn.runtime.memory import MIB, MemoryClass
@@ -62,15 +65,27 @@ def follow_members(room: Room, changes: list[StateChange]) -> None:
         elif change.old_membership == "join" and user_id in found.values():
             for bridge in [each for each, member in found.items() if member == user_id]:
                 del found[bridge]
-                if member := _another_member(room, bridge, user_id):
+                if member := next(filter(bridge.has_user, members_from(room, user_id)), None):
                     found[bridge] = member
 
 
-def _another_member(room: Room, bridge: Bridge, gone: str) -> str | None:
-    """Puppets' names sort together, so the search begins at the one who has left."""
+def members_from(room: Room, known: str) -> Iterator[str]:
+    """Our joined members, some twice. Puppets' names sort together, so it begins at a known one."""
     server = room.shard.server_name
-    members = chain(room.members("join", server, gone), room.members("join", server))
-    return next((user_id for user_id, _ in members if bridge.has_user(user_id)), None)
+    later = room.members("join", server, known) if known else iter(())
+    return (user_id for user_id, _ in chain(later, room.members("join", server)))
+
+
+@operation("bridges.member_in")
+def member_in(shard: Shard, room_id: str, bridge_id: str, asker: str) -> str:
+    """One of the bridge's users who has joined the room: the asker if they have, or none has."""
+    room, bridge = open_room(shard, room_id), registry_of(shard).by_id.get(bridge_id)
+    if room and bridge and room.membership(asker) != "join":
+        for user_id in members_from(room, ""):
+            if bridge.has_user(user_id):
+                return user_id
+            shard.pause()
+    return asker
 
 
 @on_alias_change

@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from cairn.accounts.bridges import PUPPETS, registry_of
 from cairn.accounts.devices import NewDevice, rename_device, sign_in
+from cairn.accounts.identities import LINKS
 from cairn.accounts.lifecycle import open_account, refuse_if_taken
 from cairn.accounts.lost_names import refuse_if_lost
 from cairn.accounts.sessions import DEVICES
@@ -13,13 +14,12 @@ from cairn.accounts.users import ACCOUNTS, Account, Sanctions, refuse_if_deactiv
 from cairn.cluster.restores import last_restore
 from cairn.cluster.shard.operations import command, operation
 from cairn.cluster.shard.shard import Shard
+from cairn.cluster.shard.subjects import membership_of
 from cairn.protocol.errors import MatrixError, forbidden
 from cairn.protocol.identifiers import localpart_of
+from cairn.rooms.actions.members import change_other_dated, change_own_dated
 from cairn.rooms.actions.sending import send_dated_message, send_dated_state
 from cairn.runtime.clock import now_ms
-
-NO_DEVICE = "bridge"
-"""The incarnation of a request that names no device."""
 
 
 class Puppet(Struct, array_like=True):
@@ -41,13 +41,18 @@ def assume(shard: Shard, user_id: str, bridge_id: str, device_id: str) -> Puppet
         raise forbidden(f"This bridge has not registered {user_id}")
     refuse_if_deactivated(shard, user_id)
     if not device_id:
-        return Puppet(account.is_admin, account.sanctions, NO_DEVICE)
+        return Puppet(account.is_admin, account.sanctions, bridge.incarnation)
     if (device := DEVICES.get(shard, user_id, device_id)) is None:
         raise MatrixError(400, "M_UNKNOWN_DEVICE", f"{user_id} has no device {device_id}")
     if not device.is_signed_in(shard):
         # A restore has ended every session, and a bridge has no reason to sign in again.
         sign_in(shard, user_id, _tokenless(device_id, None, device.seen_address), None)
     return Puppet(account.is_admin, account.sanctions, device.incarnation)
+
+
+def is_a_persons(shard: Shard, user_id: str, account: Account | None) -> bool:
+    """Whether someone can sign in to it with no bridge, by a password or through a provider."""
+    return bool(account and account.password_hash) or any(LINKS.under(shard, user_id))
 
 
 @command("bridges.create_puppet")
@@ -83,3 +88,7 @@ def _tokenless(device_id: str, name: str | None, address: str) -> NewDevice:
 
 send_message_at = operation("bridges.send_message_at")(send_dated_message)
 send_state_at = command("bridges.send_state_at")(send_dated_state)
+change_own_at = command("bridges.change_own_at", subject=membership_of("user_id"))(change_own_dated)
+change_other_at = command("bridges.change_other_at", subject=membership_of("target"))(
+    change_other_dated
+)

@@ -27,6 +27,7 @@ from cairn.protocol.identifiers import localpart_of
 from cairn.rooms.actions.notices import notices_user
 from cairn.runtime.clock import now_ms
 from cairn.services.bridges.shard import directory, queue
+from cairn.services.bridges.shard.puppets import is_a_persons
 
 HOME = "bridges"
 
@@ -98,7 +99,8 @@ def adopt_registration(shard: Shard, index: int, bridge_id: str, new: Registrati
     """Puppets go on weighing as one member, even if the bridge gives up their names."""
     if old := registry_of(shard).by_id.get(bridge_id):
         for key, account in ACCOUNTS.under(shard):
-            if not account.password_hash and old.owns_user(user_id := parts_of(key, str)[0]):
+            [user_id] = parts_of(key, str)
+            if old.owns_user(user_id) and not is_a_persons(shard, user_id, account):
                 PUPPETS.put(shard, user_id, value=bridge_id)
             shard.pause()
     others = [each for each in registrations(shard, HOME) if each.id != bridge_id]
@@ -112,10 +114,11 @@ def adopt_registration(shard: Shard, index: int, bridge_id: str, new: Registrati
 
 @operation("bridges.members_among_puppets")
 def members_among_puppets(shard: Shard, index: int, bridge_id: str) -> list[str]:
-    """Accounts with a password whose names the bridge owns. People have registered those."""
+    """People's accounts whose names the bridge owns."""
     bridge, found = registry_of(shard).by_id.get(bridge_id), []
     for key, account in ACCOUNTS.under(shard):
-        if bridge and account.password_hash and bridge.owns_user(user_id := parts_of(key, str)[0]):
+        [user_id] = parts_of(key, str)
+        if bridge and bridge.owns_user(user_id) and is_a_persons(shard, user_id, account):
             found.append(user_id)
         shard.pause()
     return found

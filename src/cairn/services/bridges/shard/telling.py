@@ -4,12 +4,15 @@ A post holds the reply of the request that caused it. So a bridge hears of thing
 which they were acknowledged, whichever shards they happened on.
 """
 
+from itertools import chain, islice
+
 import msgspec
 
 from cairn.accounts.bridges import Bridge, Registered, bridge_behind, registry_of
 from cairn.accounts.memberships import ON_REMOTE_CHANGE, PENDING, Membership, event_of
 from cairn.accounts.one_time_keys import ON_CLAIM, stock_of
 from cairn.accounts.to_device import FORWARDERS, ON_SYNCING, ORDINARY_BYTES
+from cairn.accounts.users import ACCOUNTS
 from cairn.cluster.outbox import post
 from cairn.cluster.restores import unused_from
 from cairn.cluster.shard.import_phase import is_importing
@@ -37,7 +40,8 @@ from cairn.rooms.views.updates import (
     Update,
     on_passing,
 )
-from cairn.services.bridges.shard.interest import BY_NAME, follow_members, interest_in
+from cairn.services.bridges.shard.interest import BY_NAME, follow_members, interest_in, members_from
+from cairn.services.bridges.shard.puppets import is_a_persons
 from cairn.services.bridges.shard.queue import (
     PASSING,
     Item,
@@ -46,6 +50,9 @@ from cairn.services.bridges.shard.queue import (
     enqueue_membership,
     redact_queued,
 )
+
+MOST_SEARCHED = 200
+"""Members, for one of a bridge's who was in the room at a late event. An indexer cannot pause."""
 
 SYNCING = Records(2777, "puppets that sync", bool, Retention(Keep.FLOOR, "At most a row a puppet."))
 
@@ -77,22 +84,21 @@ def _tell_of_event(room: Room, entry: Entry) -> None:
 def _tell_of_late_event(room: Room, entry: Entry) -> None:
     """One that fills a gap is news if the bridge was in the room then. Older history is none."""
     shard, event = room.shard, entry.event
-    if not _listeners(shard) or server_of(event.sender) == shard.server_name:
-        return
-    late = [
-        bridge
-        for bridge, user_id in list(interest_in(room).items())
-        if event.origin_server_ts > max(bridge.registration.added_ms, unused_from(shard))
-        and entry.state_before is not None
-        and _was_in_room(room, user_id, entry)
-    ]
-    _post_event(room, entry, late)
+    is_remote = server_of(event.sender) != shard.server_name
+    if _listeners(shard) and is_remote and entry.state_before is not None:
+        present = list(interest_in(room).items())
+        _post_event(room, entry, [b for b, member in present if _is_news(room, entry, b, member)])
 
 
-def _was_in_room(room: Room, user_id: str, entry: Entry) -> bool:
-    ours = (each for each, _ in room.members("join", room.shard.server_name))
-    member = next(ours, "") if user_id == BY_NAME else user_id
-    return room.membership(member, entry.state_before) == "join"
+def _is_news(room: Room, entry: Entry, bridge: Bridge, member: str) -> bool:
+    """An event may be back-dated, but is no older than a join that it follows."""
+    state, since_ms = entry.state_before, max(bridge.registration.added_ms, unused_from(room.shard))
+    for user_id in chain([member, bridge.bot], islice(members_from(room, member), MOST_SEARCHED)):
+        if member == BY_NAME or bridge.has_user(user_id):
+            join = room.state_event((MEMBER, user_id), state)
+            if join and join.membership == "join":
+                return max(entry.event.origin_server_ts, join.origin_server_ts) > since_ms
+    return False
 
 
 def _names_user(entry: Entry, bridge: Bridge) -> bool:
@@ -167,7 +173,7 @@ def _puppeteer(shard: Shard, user_id: str) -> Bridge | None:
     if not (bridges := _listeners(shard)):
         return None
     bridge = registry_of(shard).by_id.get(bridge_behind(shard, user_id) or "")
-    return bridge if bridge in bridges else None
+    return bridge if bridge and bridge in bridges and bridge.has_user(user_id) else None
 
 
 def to_device_item(user_id: str, device_id: str, event: bytes) -> Item:
@@ -183,12 +189,16 @@ def _forward_message(shard: Shard, user_id: str, device_id: str, event: bytes) -
         return False
     post(shard, enqueue, bridge.id, to_device_item(user_id, device_id, event))
     _tell_of_stock(shard, user_id, device_id)  # A restore empties it with no claim.
-    return bridge.registration.wants_keys and not SYNCING.get(shard, user_id)
+    may_sync = SYNCING.get(shard, user_id) or is_a_persons(
+        shard, user_id, ACCOUNTS.get(shard, user_id)
+    )
+    return bridge.registration.wants_keys and not may_sync
 
 
 def _note_syncing(shard: Shard, user_id: str) -> None:
     """A registration may ask for keys in transactions though its bridge reads them from `/sync`."""
-    if _puppeteer(shard, user_id) and not SYNCING.get(shard, user_id):
+    is_puppet = registry_of(shard).by_id and bridge_behind(shard, user_id)
+    if is_puppet and not SYNCING.get(shard, user_id):
         SYNCING.put(shard, user_id, value=True)
 
 
