@@ -2,10 +2,12 @@
 
 from functools import cache
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
 from cairn.accounts import lifecycle
+from cairn.accounts.bridges import Registry
 from cairn.accounts.devices import NewDevice, sign_in
 from cairn.accounts.memberships import rooms_of
 from cairn.accounts.profiles import set_profile_field
@@ -19,6 +21,7 @@ from cairn.rooms.actions.members import change_own_membership, servers_of, show_
 from cairn.rooms.actions.sending import state_content
 from cairn.rooms.ephemeral import companions
 from cairn.rooms.registry import require_room
+from cairn.services.bridges.front.registry import Bridges
 from cairn.services.keys.device_lists import note_remote_change, queue_introduction, servers_in
 from cairn.services.rooms import account_changes as rooms
 from cairn.services.rooms.creation import start_room
@@ -38,7 +41,9 @@ class Front:
     def __init__(self, local):
         self.local, self.before, self.answers, self.calls = local, {}, {}, []
         self.cluster = SimpleNamespace(call=self.call, by_shard=local.cluster.by_shard)
-        self.settings, self.service = local.settings, cache(lambda kind: kind(self))
+        no_bridges = SimpleNamespace(current=AsyncMock(return_value=Registry()))
+        self.settings = local.settings
+        self.service = cache(lambda kind: no_bridges if kind is Bridges else kind(self))
 
     def is_local(self, name):
         return name.endswith(self.server_name)
