@@ -2,6 +2,7 @@
 
 import json
 import secrets
+import time
 
 import pytest
 
@@ -181,8 +182,10 @@ def test_only_a_bridge_can_date_an_event(ada, add):
     assert [e["sender"] for e in ada.history(room)[-2:]] == [bot.id, ada.id]
     found = ada.ok("GET", f"/_matrix/client/v1/rooms/{q(room)}/timestamp_to_event?ts=1000&dir=f")
     assert found["origin_server_ts"] == 1234
-    for bad in ("-1", "soon", str(2**53)):
+    now_ms, hour_ms = int(time.time() * 1000), 3_600_000
+    for bad in ("-1", "soon", 2**53, 1000 * now_ms, now_ms + 25 * hour_ms):
         assert bot.ask("PUT", f"/rooms/{q(room)}/send/a.b/2?ts={bad}", {})[0] == 400
+    bot.ok("PUT", f"/rooms/{q(room)}/send/a.b/2?ts={now_ms + 14 * hour_ms}", {})  # A time zone.
 
 
 def test_memberships_and_redactions_are_dated_too(ada, add):

@@ -10,6 +10,7 @@ from cairn.api.client.auth import (
 )
 from cairn.api.http import Reply, Request, route
 from cairn.cluster.front import Front
+from cairn.federation.keyring import OWN_VALIDITY_MS
 from cairn.protocol import names
 from cairn.protocol.canonical import decode_object, encode_checked
 from cairn.protocol.errors import MatrixError, forbidden, invalid_param
@@ -17,6 +18,7 @@ from cairn.protocol.parsing import MAX_EVENT_BYTES
 from cairn.protocol.versions import room_version
 from cairn.rooms.actions.founding import CANONICAL_ALIAS
 from cairn.rooms.actions.sending import send_message, send_state
+from cairn.runtime.clock import now_ms
 from cairn.services.accounts.limits import CREATE_ROOM, INVITE, JOIN, SEND, limit_rate
 from cairn.services.bridges.shard.puppets import send_message_at, send_state_at
 from cairn.services.rooms.aliases import check_canonical_aliases
@@ -29,7 +31,8 @@ from cairn.services.rooms.upgrade import upgrade_room
 MAX_CONTENT_BYTES = 6 * MAX_EVENT_BYTES
 """A client may escape every character, and the event's limit applies to the canonical form."""
 FOUNDING_EVENTS = 8
-MAX_TIMESTAMP = 2**53 - 1
+MOST_AHEAD_MS = OWN_VALIDITY_MS * 3 // 4
+"""No other server takes an event that is dated after our key's validity, or those that follow."""
 _ROOM = "/_matrix/client/v3/rooms/{room_id}"
 
 
@@ -125,8 +128,8 @@ def _date(request: Request, who: Requester) -> int | None:
     """A bridge may say when an event happened on its own network."""
     if not who.bridge or request.param("ts") is None:
         return None
-    if (ts := request.count("ts", 0)) > MAX_TIMESTAMP:
-        raise invalid_param("ts is too large for an event")
+    if (ts := request.count("ts", 0)) > now_ms() + MOST_AHEAD_MS:
+        raise invalid_param("ts is too far in the future. It counts milliseconds since 1970")
     return ts
 
 
