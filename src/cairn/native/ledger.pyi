@@ -23,3 +23,13 @@ class Intake:
         """What `begin` gave is on disk, and a fence can find it there."""
     def abandon(self, boot: int, /) -> None:
         """Drop all that is unsynced, and change the boot in the same step."""
+    def set_crowded(self, is_crowded: bool, /) -> None:
+        """While it is, rounds from the exchange are ignored."""
+    def plug(self) -> object:
+        """The capsule by which the exchange brings it rounds. Only one in a process may give it."""
+    def wait_until_sync_is_due(self) -> None:
+        """Block until the exchange has brought a tick's rounds."""
+    def step(
+        self, kind: int = 0, node: int = 0, process: int = 0, number: int = 0, body: bytes = b"", /
+    ) -> list[tuple[int, int, int, int, bytes]]:
+        """In place of `plug`, for a simulated exchange: take a message, and give those to send."""

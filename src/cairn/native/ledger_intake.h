@@ -22,6 +22,11 @@ typedef struct {
     Bytes entries; /* MessagePack entries, end to end. */
     size_t count;
     size_t begun_size, begun_count; /* The first of them, which are being written. */
+    /* Answers for the exchange to send: the synced, then those of this write, then the rest. */
+    Bytes answers;
+    size_t synced_answers, begun_answers; /* Where the first two parts end. */
+    bool is_crowded, is_sync_due;
+    pthread_cond_t sync_is_due;
 } Intake;
 
 static bool reserve(Bytes *bytes, size_t more) {
@@ -82,6 +87,10 @@ static bool read_entry(Cursor *from, uint64_t *shard, uint64_t *epoch) {
            read_unsigned(from, &sequence) && read_unsigned(from, &digest) && skip_binary(from);
 }
 
+static void note_fenced(Fenced *fenced, uint8_t shard) {
+    if (!memchr(fenced->shards, shard, fenced->count)) fenced->shards[fenced->count++] = shard;
+}
+
 typedef enum { TAKEN, OTHER_BOOT, MALFORMED, NO_MEMORY } Verdict;
 
 /* With the lock held. Takes a list of entries whole or not at all, except for those of fenced
@@ -96,8 +105,8 @@ static Verdict intake_append(Intake *intake, uint64_t boot, Cursor list, Fenced 
     for (const uint8_t *start = list.at; length && read_entry(&list, &shard, &epoch); length--) {
         if (epoch >= intake->least_epochs[shard])
             put(&intake->entries, start, list.at - start), intake->count++;
-        else if (!memchr(fenced->shards, shard, fenced->count))
-            fenced->shards[fenced->count++] = shard;
+        else
+            note_fenced(fenced, shard);
         start = list.at;
     }
     if (!length && list.at == list.end) return TAKEN;
@@ -108,17 +117,27 @@ static Verdict intake_append(Intake *intake, uint64_t boot, Cursor list, Fenced 
 /* The rest also need the lock. One writer at a time begins, and then finishes or abandons. */
 static void intake_begin(Intake *intake) {
     intake->begun_size = intake->entries.size, intake->begun_count = intake->count;
+    intake->begun_answers = intake->answers.size, intake->is_sync_due = false;
 }
 
 static void intake_finish(Intake *intake) {
     drop_first(&intake->entries, intake->begun_size);
     intake->count -= intake->begun_count;
     intake->begun_size = intake->begun_count = 0;
+    intake->synced_answers = intake->begun_answers;
 }
 
 /* Those who wait for the next write rely on the failed one too, so all of it goes. */
 static void intake_abandon(Intake *intake, uint64_t boot) {
-    intake->boot = boot;
+    intake->boot = boot, intake->answers.size = intake->synced_answers;
     intake_begin(intake);
     intake_finish(intake);
+}
+
+static void intake_take_answers(Intake *intake, Bytes *into) {
+    size_t size = intake->synced_answers;
+    if (!size || !reserve(into, size)) return;
+    put(into, intake->answers.data, size);
+    drop_first(&intake->answers, size);
+    intake->synced_answers = 0, intake->begun_answers -= size;
 }

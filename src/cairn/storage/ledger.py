@@ -15,6 +15,7 @@ import threading
 from collections.abc import Awaitable, Callable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from itertools import count
 from math import inf
 from pathlib import Path
 from typing import NoReturn
@@ -73,6 +74,7 @@ class Ledger:
         self._thread = ThreadPoolExecutor(1, "ledger")
         self._disk = threading.Lock()
         """Held to change the files."""
+        self._note_room()
 
     @property
     def boot(self) -> str:
@@ -122,6 +124,16 @@ class Ledger:
         while await loop.run_in_executor(self._thread, self._retire_oldest):
             pass
 
+    def held_through(self, shard: int, epoch: int, after: int) -> int:
+        """The end of the unbroken run of records after this number that it has synced itself."""
+        held = self.files.written(shard, epoch)
+        return next(last for last in count(after) if last + 1 not in held)
+
+    def plug(self) -> object:
+        """For the exchange. The rounds that it brings are synced without the event loop."""
+        threading.Thread(target=self._keep_syncing, name="ledger rounds", daemon=True).start()
+        return self.intake.plug()
+
     def sync(self) -> None:
         """Block until all that the intake has taken is on disk, or its boot is no more."""
         with self._disk, suppress(Unavailable):
@@ -130,7 +142,16 @@ class Ledger:
                     self.files.write(body)
                 except OSError as error:
                     self._fail(error)
+            self._note_room()
             self.intake.finish()
+
+    def _keep_syncing(self) -> None:
+        while True:
+            self.intake.wait_until_sync_is_due()
+            self.sync()
+
+    def _note_room(self) -> None:
+        self.intake.set_crowded(self._is_crowded())
 
     def _take(self, boot: str, entries: list[Entry]) -> bytes | None:
         if boot != self.boot:
@@ -162,6 +183,7 @@ class Ledger:
     def _forget(self, heads: Mapping[int, int]) -> None:
         with self._disk:
             self.files.forget(heads)
+            self._note_room()
 
     def _retire_oldest(self) -> bool:
         with self._disk:

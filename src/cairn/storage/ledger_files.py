@@ -89,6 +89,7 @@ class LedgerFiles:
             for body, end in _frames_in(data):
                 self._index(body, end)
         self._start_file()
+        self._first_own = self._files[-1].number
 
     @property
     def is_empty(self) -> bool:
@@ -122,6 +123,12 @@ class LedgerFiles:
                 keys = [k for k in file.live.get(shard, ()) if k[0] == epoch and k[1] > after]
                 entries += self._read(file, [(shard, key) for key in keys])
         return entries
+
+    def written(self, shard: int, epoch: int) -> set[int]:
+        """The records' numbers. Earlier files are left out: what they show may never have synced."""
+        with self._lock:
+            own = [file.live.get(shard, ()) for file in self._files if file.number >= self._first_own]
+            return {key[1] for places in own for key in places if key[0] == epoch}
 
     def forget(self, heads: Mapping[int, int]) -> None:
         """Each shard's records through this number."""

@@ -4,8 +4,8 @@ Rounds overlap, as `Cadence` allows. A batch may then be sent before the one tha
 has landed. But the log guards it by the head that this one writes, and ledgers are read by the
 chain of digests. So batches count in order or not at all, and are settled here in that order.
 
-Busy workers start their rounds in phase, by the wall clock, so a ledger wakes and syncs once for
-them all. Only the saving depends on clocks agreeing.
+Busy workers start their rounds in phase, just before a tick of the exchange or else by the wall
+clock, so a ledger wakes and syncs once for them all. Only the saving depends on clocks agreeing.
 """
 
 import asyncio
@@ -13,7 +13,6 @@ from collections import deque
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
-from itertools import repeat
 from math import inf
 
 from cairn.cluster import directory
@@ -27,7 +26,7 @@ from cairn.cluster.commit.replica import extend_digest
 from cairn.cluster.shard.shard import Batch, Shard
 from cairn.net.rpc.connection import pack
 from cairn.runtime.batcher import Cadence, next_round
-from cairn.runtime.clock import monotonic_s
+from cairn.runtime.clock import beat_clock_s, monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
 from cairn.storage.ledger import Entry
@@ -43,6 +42,8 @@ ROUND_S_PER_LEDGER = 0.003
 """In a large cluster the spacing grows, so that a worker's frames a second do not."""
 SYNC_HOLD_SHARE = 1 / 8
 """Of a cycle: how long a ledger waits for the other workers' rounds, to sync them together."""
+TICKS_PER_ROUND, LEAD_SHARE = 2, 3 / 8
+"""A round leaves in one tick, and its answers in the next. It is cut this much of a tick ahead."""
 LINGER_S = 0.04
 """How long the writes of unfinished operations wait for a round that some reply needs."""
 
@@ -67,7 +68,7 @@ class Committer:
         self._waiting: dict[int, OwnedShard] = {}
         self._cadence = Cadence()
         self._last_start = self._cycle_s = 0.0
-        self._wanted_at = inf
+        self._wanted_at = self._due_at = inf
         self._is_needed = self._is_stopped = False
         self._awaits_landing = False
         """A batch has no writes of its own, and only waits for those in flight."""
@@ -96,22 +97,36 @@ class Committer:
 
     def _schedule(self) -> None:
         """Set the timer for the next round, or clear it if no round may start."""
+        was_due_at = inf if self._timer is None else self._due_at
         if self._timer is not None:
             self._timer.cancel()
             self._timer = None
         if self._wanted_at == inf or not self._may_start():
             return
-        crew = self._ledgers.crew
-        longest_s = max(LEDGER_ROUND_S, ROUND_S_PER_LEDGER * (crew.needed + 1)) if crew else 0.0
-        spacing_s = self._cadence.spacing_s(bool(self._rounds), longest_s)
-        now, loop = monotonic_s(), asyncio.get_running_loop()
-        early_s, self._cycle_s = next_round(
-            self._wanted_at - now, self._last_start + spacing_s - now, spacing_s, longest_s
-        )
+        now, loop, crew = monotonic_s(), asyncio.get_running_loop(), self._ledgers.crew
+        if crew and (tick_s := self._ledgers.sender.tick_s):
+            # A timer that is overdue must not slip to the next cycle.
+            early_s, self._cycle_s = min(was_due_at - now, self._until_tick(now, tick_s)), 0.0
+        else:
+            early_s, self._cycle_s = self._until_spaced(now, crew)
+        self._due_at = now + early_s
         if early_s < TIMER_GRAIN_S / 2:
             self._timer = loop.call_soon(self._start_round)
         else:
             self._timer = loop.call_later(max(early_s, TIMER_GRAIN_S), self._start_round)
+
+    def _until_spaced(self, now: float, crew: Crew | None) -> tuple[float, float]:
+        longest_s = max(LEDGER_ROUND_S, ROUND_S_PER_LEDGER * (crew.needed + 1)) if crew else 0.0
+        spacing_s = self._cadence.spacing_s(bool(self._rounds), longest_s)
+        return next_round(
+            self._wanted_at - now, self._last_start + spacing_s - now, spacing_s, longest_s
+        )
+
+    def _until_tick(self, now: float, tick_s: float) -> float:
+        """Negative if the time to cut is past, but a round can still catch that tick."""
+        lead_s = LEAD_SHARE * tick_s
+        earliest_s = max(0.0, self._wanted_at - now, self._last_start + tick_s - now) + lead_s / 2
+        return earliest_s + -(beat_clock_s() + earliest_s) % (TICKS_PER_ROUND * tick_s) - lead_s
 
     def _may_start(self) -> bool:
         most = 1 if self._ledgers.is_starting else MAX_ROUNDS_IN_FLIGHT
@@ -159,7 +174,7 @@ class Committer:
     def _send_to_ledgers(self, round_: _Round, crew: Crew) -> None:
         entries = pack([attempt.entry for attempt in round_.attempts])
         hold_s = SYNC_HOLD_SHARE * self._cycle_s
-        crew.send(repeat(entries), hold_s, partial(self._hear_ledgers, round_))
+        self._ledgers.sender.send(crew, entries, hold_s, partial(self._hear_ledgers, round_))
 
     def _hear_ledgers(self, round_: _Round, fenced: set[int] | None) -> None:
         self._hear(round_, {} if fenced is None else outcomes_of(round_.attempts, fenced))

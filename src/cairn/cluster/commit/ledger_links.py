@@ -2,19 +2,20 @@
 
 import asyncio
 from collections import deque
-from collections.abc import Callable, Container, Iterable, Mapping
+from collections.abc import Callable, Container, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from statistics import fmean, median
 
 from msgspec import Raw, Struct
 
-from cairn.cluster.commit.ledger_service import append, boot_of
+from cairn.cluster.commit.ledger_service import append, boot_of, held_through
 from cairn.net.rpc.connection import Connection, pack
 from cairn.net.rpc.peers import Dialer
 from cairn.protocol.errors import MatrixError
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
+from cairn.storage.ledger import Entry
 
 REVIEW_INTERVAL_S = 0.25
 LATE_REVIEWS = 3
@@ -40,12 +41,23 @@ class Link:
         self.node = node
         self.boot = boot
         self.is_crowded = False
+        self.may_have_gaps = False
+        """Rounds have gone through the exchange, which may lose them for a minority unnoticed."""
         self.used_at = monotonic_s()
         self._connection = connection
         self._has_failed = False
         self._reviews = self._crowded_reviews = 0
         self._asked_at: deque[int] = deque()
         self._answers_s: deque[float] = deque(maxlen=ANSWERS_REMEMBERED)
+
+    @property
+    def is_sound(self) -> bool:
+        return not self._has_failed and self._connection.is_open
+
+    @property
+    def far_node(self) -> int:
+        """As the exchange knows it."""
+        return self._connection.far_node
 
     @property
     def usual_s(self) -> float:
@@ -69,6 +81,36 @@ class Link:
             self._connection.call_at_once(append.name, body, _Append(self, quorum, self.used_at))
         elif quorum:
             quorum.note_failure()
+
+    def fill_gaps(self, entries: list[Entry], quorum: "_Quorum") -> None:
+        """For a run of one shard's entries that it was sent before: show that the ledger has them.
+
+        If it has never failed and has had only calls, an empty one is enough.
+        """
+        if self._has_failed or not (entries and self.may_have_gaps):
+            self.send(pack([]), 0.0, quorum)
+            return
+        body = pack((entries[0].shard, entries[0].epoch, entries[0].sequence - 1))
+        self._connection.call_at_once(held_through.name, body, _Holdings(self, entries, quorum))
+
+
+class _Holdings(Struct):
+    """A question of how far a ledger has come. The append that follows checks its boot."""
+
+    link: Link
+    entries: list[Entry]
+    quorum: "_Quorum"
+
+    def done(self) -> bool:
+        return False
+
+    def set_result(self, reply: Raw) -> None:
+        last = held_through.decode_result(reply)
+        self.link.send(pack([e for e in self.entries if e.sequence > last]), 0.0, self.quorum)
+
+    def set_exception(self, error: BaseException) -> None:
+        self.link._has_failed = True
+        self.quorum.note_failure()
 
 
 class _Append(Struct):
@@ -134,16 +176,24 @@ class Crew:
     links: tuple[Link, ...]
     needed: int
 
-    def send(self, entries: Iterable[Raw], hold_s: float, on_end: Written) -> None:
-        """Give each link its entries. Ledgers may wait `hold_s` for other writers' entries."""
+    def send(self, entries: Raw, hold_s: float, on_end: Written) -> None:
+        """Call each link with the entries. Ledgers may wait `hold_s` for other writers' entries."""
         quorum = _Quorum(self.needed, len(self.links), on_end)
-        for link, its_entries in zip(self.links, entries, strict=False):
-            link.send(its_entries, hold_s, quorum)
+        for link in self.links:
+            link.send(entries, hold_s, quorum)
 
-    async def write(self, entries: Iterable[Raw]) -> set[int]:
-        """Return once enough have synced their entries. Gives the shards that any has fenced."""
+    async def take_over(self, entries: list[Entry], old: "Crew") -> set[int]:
+        """Return once enough have synced a shard's entries, which the old crew was sent.
+
+        Gives the shards that any has fenced.
+        """
         ended: asyncio.Future[set[int] | None] = asyncio.get_running_loop().create_future()
-        self.send(entries, 0.0, ended.set_result)
+        quorum, tail = _Quorum(self.needed, len(self.links), ended.set_result), pack(entries)
+        for link in self.links:
+            if link in old.links:
+                link.fill_gaps(entries, quorum)
+            else:
+                link.send(tail, 0.0, quorum)
         if (fenced := await asyncio.shield(ended)) is None:
             raise Unavailable("Too few ledgers answered")
         return fenced

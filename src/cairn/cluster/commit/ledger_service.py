@@ -32,12 +32,17 @@ async def fence(ledger: Ledger, shard: int, epoch: int, after: int) -> Testimony
     return ledger.fence(shard, epoch, after)
 
 
+@remote("cluster.held_through")
+async def held_through(ledger: Ledger, shard: int, epoch: int, after: int) -> int:
+    return ledger.held_through(shard, epoch, after)
+
+
 def serve_ledger(server: Server, ledger: Ledger) -> None:
     def on_append(writer: Connection, number: int, body: Raw) -> None:
         receipt = ledger.append(*append.decode_arguments(body))
         receipt.add_done_callback(partial(_answer, writer, number))
 
-    server.provide(ledger, boot_of, fence)
+    server.provide(ledger, boot_of, fence, held_through)
     server.handlers[append.name] = on_append
 
 

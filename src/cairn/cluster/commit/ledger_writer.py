@@ -15,7 +15,7 @@ from cairn.cluster.client import Cluster
 from cairn.cluster.commit.ensembles import Ensemble, dissolve, extend_log
 from cairn.cluster.commit.ledger_links import Crew, Recruiter
 from cairn.cluster.commit.owned_shard import Attempt, OwnedShard
-from cairn.net.rpc.connection import pack
+from cairn.cluster.commit.round_sender import RoundSender
 from cairn.runtime.clock import monotonic_s
 from cairn.runtime.errors import Unavailable
 from cairn.storage.log import Change, Log
@@ -34,6 +34,7 @@ class LedgerWriter:
     ) -> None:
         """`addresses` gives where each node's ledger answers. A server of one node has none."""
         self.crew: Crew | None = None
+        self.sender = RoundSender(lambda: cluster.view.level)
         self._offered: Crew | None = None
         self._log = log
         self._cluster = cluster
@@ -112,12 +113,9 @@ class LedgerWriter:
         if owned.crew is None:
             owned.logged_head, owned.logged_sequence = owned.head, owned.sequence
             guards += [(directory.head_key(index), owned.head), (directory.SEAL_KEY, None)]
-        else:
-            # A link that has never failed was sent it all, so an empty call shows that it has it.
-            tail, old = pack(owned.unlogged()), owned.crew.links
-            if await crew.write([pack([]) if link in old else tail for link in crew.links]):
-                _depose(owned)
-                return
+        elif await crew.take_over(owned.unlogged(), owned.crew):
+            _depose(owned)
+            return
         members = {link.node: link.boot for link in crew.links}
         value = directory.encode(
             Ensemble(owned.shard.epoch, next(self._serials), crew.needed, members)
