@@ -63,7 +63,7 @@ class RoundSender:
         sound = [link for link in crew.links if link.is_sound]
         if self._called_in != _review_interval() or len(sound) < crew.needed:
             return []
-        if any(link.far_node not in line.fit for link in sound):
+        if {link.far_node for link in sound} - line.fit - {line.node}:
             return []
         for link in crew.links:
             link.may_have_gaps = True
