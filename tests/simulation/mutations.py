@@ -10,7 +10,7 @@ from cairn.cluster.ownership import controller
 from cairn.cluster.ownership.handover import Handovers
 from cairn.cluster.shard import shard
 from cairn.net.rpc import connection
-from tests.simulation import exchanges, trial, world
+from tests.simulation import exchanges, rounds, trial, world
 
 
 def reply_without_the_lease():
@@ -58,6 +58,11 @@ def copies_are_taken_twice():
         return True
 
     connection.Connection._take_again = take_again
+
+
+def rounds_go_through_exchanges():
+    """No fault of the server's."""
+    rounds.Exchanges().install()
 
 
 def nodes_keep_draining():

@@ -32,6 +32,13 @@ def test_no_reply_is_wrong_when_faults_meet_handovers(seed):
     assert outcome["checks"]["handover"] > 10
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_no_reply_is_wrong_when_exchanges_lose_repeat_and_reorder_rounds(seed):
+    outcome = trial(seed, "rounds_go_through_exchanges")
+    assert outcome["wrong"] == {}
+    assert outcome["checks"]["exchanged round"] > 100
+
+
 def test_no_reply_is_wrong_when_faults_are_aimed_at_the_steps_of_handovers():
     outcome = trial(0, "faults_strike_handovers")
     assert outcome["wrong"] == {}

@@ -7,7 +7,7 @@ import sys
 from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
-FUZZERS = ["tests/storage/test_ledger_intake.py"]
+FUZZERS = ["tests/storage/test_ledger_intake.py", "tests/storage/test_ledger_rounds.py"]
 RUN = """
 import sys, pytest, cairn.native
 cairn.native.__path__.insert(0, sys.argv[1])

@@ -81,7 +81,7 @@ async def _serve(assignment: LedgerAssignment) -> None:
     except OSError as error:
         sys.exit(f"Cannot listen on {assignment.address}: {error.strerror}.")
     ledger = Ledger(Path(assignment.directory), assignment.crowded_bytes, _doze)
-    exchange = ExchangeHost(home, assignment.node, credentials)
+    exchange = ExchangeHost(home, assignment.node, credentials, ledger.plug())
     await exchange.start(assignment.local_address)
     join_exchange(home.read_charter(), assignment.node, assignment.local_address, 0)
     serve_ledger(server, ledger)

@@ -127,7 +127,9 @@ class LedgerFiles:
     def written(self, shard: int, epoch: int) -> set[int]:
         """The records' numbers. Earlier files are left out: what they show may never have synced."""
         with self._lock:
-            own = [file.live.get(shard, ()) for file in self._files if file.number >= self._first_own]
+            own = [
+                file.live.get(shard, ()) for file in self._files if file.number >= self._first_own
+            ]
             return {key[1] for places in own for key in places if key[0] == epoch}
 
     def forget(self, heads: Mapping[int, int]) -> None:

@@ -6,10 +6,12 @@ clock and no sockets. Each state is numbered, and each step is worked out only o
 
 import asyncio
 import shutil
+import struct
 import tempfile
 from collections import defaultdict
 from contextlib import contextmanager
 from functools import partial
+from itertools import count
 from pathlib import Path
 from types import SimpleNamespace
 from typing import NamedTuple
@@ -24,9 +26,11 @@ from cairn.cluster.commit import (
     ledger_links,
     ledger_service,
     ledger_writer,
+    round_sender,
 )
 from cairn.cluster.commit.owned_shard import OwnedShard
 from cairn.cluster.directory import Head, Tenure, View
+from cairn.native.ledger import Intake
 from cairn.net.rpc.connection import pack
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.tasks import Tasks
@@ -36,6 +40,8 @@ from cairn.storage.log import read_keys
 SHARD = 0
 LOG = "log"
 MOST_EPOCHS = 5
+EXCHANGED, APPEND, SYNCED = "exchanged", 17, 18
+"""In place of a call's name, for a round's copy: it keeps no order, and may never arrive."""
 PARENTS = {}
 """For the digest of every record that any worker has made, that of the record before it."""
 
@@ -55,7 +61,7 @@ class Loop(asyncio.BaseEventLoop):
 
     def __init__(self):
         super().__init__()
-        self._retries = []
+        self._retries, self._silences = [], []
 
     def time(self):
         return 0.0
@@ -64,6 +70,8 @@ class Loop(asyncio.BaseEventLoop):
         handle = asyncio.Handle(callback, args, self, context)
         if delay <= directory.RETRY_S:
             self._retries.append(handle)
+        elif delay == round_sender.SILENCE_S:
+            self._silences.append(handle)
         return handle
 
     def run_in_executor(self, _, work, *args):
@@ -74,6 +82,10 @@ class Loop(asyncio.BaseEventLoop):
         while self._ready:
             if not (handle := self._ready.popleft()).cancelled():
                 handle._run()
+
+    def end_silences(self):
+        self._ready.extend(self._silences)
+        self._silences.clear()
 
     def retry(self):
         self._ready.extend(self._retries)
@@ -179,9 +191,9 @@ def _held(ledger):
 
 def _answer(ledger, boots, call):
     """The encoded reply, or None for a refusal."""
-    function = {
-        f.name: f for f in (ledger_service.append, ledger_service.fence, ledger_service.boot_of)
-    }[call.name]
+    if call.name == EXCHANGED:
+        return _answer_exchange(ledger, boots, call.body)
+    function = getattr(ledger_service, call.name.removeprefix("cluster."))
     arguments = function.decode_arguments(call.body)
     if function is ledger_service.append:
         arguments = boots[int(arguments[0]) - 1], *arguments[1:]
@@ -194,6 +206,37 @@ def _answer(ledger, boots, call):
     elif function is ledger_service.fence:
         result = msgspec.structs.replace(result, boot=str(boots.index(result.boot) + 1))
     return bytes(pack(result))
+
+
+def _answer_exchange(ledger, boots, body):
+    """It starts with the round's name and a boot, which the answer repeats."""
+    boot = int(boots[int.from_bytes(body[8:16], "little") - 1], 16)
+    ledger.intake.step(APPEND, 0, 0, 0, body[:8] + struct.pack("<Q", boot) + body[16:])
+    ledger.sync()
+    return next((body[:16] + answer[-1][16:] for answer in ledger.intake.step()), None)
+
+
+class Line:
+    """A worker's line, and behind it the native code that copies its rounds and counts answers."""
+
+    node = 0
+
+    def __init__(self, wire, nodes):
+        self.tick_s, self.fit, self.handlers = 0.0, set(map(ord, nodes)), {}
+        self._wire, self._counter = wire, Intake(0)
+
+    def send(self, kind, node, number, body):
+        for _, node, _, slot, copy in self._counter.step(kind, node, 0, number, body):
+            reply = self._wire.ask(chr(node), EXCHANGED, copy)
+            reply.add_done_callback(partial(self._count, node, slot))
+
+    def flush(self):
+        pass
+
+    def _count(self, node, slot, reply):
+        if not reply.exception():
+            for kind, *_, news in self._counter.step(SYNCED, node, 0, slot, reply.result()):
+                self.handlers[kind](0, 0, news)
 
 
 class Wire:
@@ -234,7 +277,9 @@ class Wire:
             call(name, body).add_done_callback(tell)
 
         call = partial(self.ask, node)
-        return SimpleNamespace(is_open=True, call=call, call_at_once=call_at_once)
+        return SimpleNamespace(
+            is_open=True, far_node=ord(node), call=call, call_at_once=call_at_once
+        )
 
     async def call(self, node, function, *args):
         return function.decode_result(await self.ask(node, function.name, pack(args)))
@@ -265,13 +310,17 @@ class Worker:
         self.acknowledged, self.script = [], list(script)
         self._clock, self._written, self._chore = clock, 0, None
         workers = {node: SimpleNamespace(node=node) for node in nodes}
-        self._cluster = SimpleNamespace(node=nodes[0], dialer=self.wire, view=View(workers))
+        self._cluster = SimpleNamespace(
+            node=nodes[0], dialer=self.wire, view=View(workers, level=round_sender.FROM_LEVEL)
+        )
+        self._line = asyncio.get_running_loop().line = Line(self.wire, nodes)
         self.writer = ledger_writer.LedgerWriter(
             self.wire,
             self._cluster,
             lambda: {node: node for node in nodes},
             lambda: [self.owned] if self.is_open else [],
         )
+        self.writer.sender._names = count()
         self._committer = committer.Committer(self.wire, self.wire, self.writer)
         self._committer._cadence.spacing_s = lambda *_: 0.0
         self.tasks.spawn(self._open())
@@ -295,16 +344,20 @@ class Worker:
     def next_action(self):
         if not (self.is_open and self.script):
             return None
-        if (action := self.script[0]) == "write":
+        if (action := self.script[0]) in ("write", "tick"):
             return None if self.store.pending else action
+        if action == "silence":
+            return action
         if action == "leave":  # The plan can take a shard away in the middle of anything.
             return action
         return action if self._chore is None or self._chore.done() else None
 
     def act(self):
         action = self.script.pop(0)
-        if action == "write":
-            self.store.pending = True
+        if action == "silence":
+            asyncio.get_running_loop().end_silences()
+        elif action in ("write", "tick"):
+            self.store.pending, self._line.tick_s = True, 0.008 if action == "tick" else 0.0
             self._committer.add(self.owned)
         elif action == "trim":
             if self.owned.sequence > self._archiver.manifest.trimmed:
@@ -317,9 +370,13 @@ class Worker:
             self.tasks.spawn(ledger_writer.leave_ledgers(self.wire, self.owned))
         else:
             self._clock.now += 2 * ledger_writer.COPYING_S
-            if action == "copy":
-                view = self._cluster.view
-                self._cluster.view = View(view.workers, copying=b"%d" % len(self.script))
+            changes = {
+                "copy": {"copying": b"%d" % len(self.script)},
+                "drain": {"drained": {"b": ""}},
+            }
+            self._cluster.view = msgspec.structs.replace(
+                self._cluster.view, **changes.get(action, {})
+            )
             self._chore = self.tasks.spawn(self.writer.review())
 
     def state(self, answers):
@@ -332,9 +389,13 @@ class Worker:
                 PARENTS[attempt.entry.digest] = parent
             crews = owned.crew, self.writer.crew, self.writer._offered
             memory += [owned.ensemble, owned.logged_head, owned.logged_sequence]
-            memory += [len(owned.in_flight)]
             memory += [
-                crew and tuple((link.node, link.boot, link._has_failed) for link in crew.links)
+                len(owned.in_flight),
+                *self.writer.sender._open,
+                self.writer.sender._avoid_until,
+            ]
+            memory += [
+                crew and tuple((k.node, k.boot, k._has_failed, k.may_have_gaps) for k in crew.links)
                 for crew in crews
             ]
         pending = tuple(call for call, _ in self.wire.pending)
@@ -369,8 +430,11 @@ async def _fail(error):
 def stop_time(monkeypatch):
     """Each review is minutes after the last. A failed ledger may be called on again at once."""
     clock = SimpleNamespace(now=0.0)
-    for module in (committer, ledger_links, ledger_writer):
+    for module in (committer, ledger_links, ledger_writer, round_sender):
         monkeypatch.setattr(module, "monotonic_s", lambda: clock.now)
+    for module in (committer, round_sender):
+        monkeypatch.setattr(module, "beat_clock_s", lambda: 0.0)
+    monkeypatch.setattr(round_sender, "line_of", lambda loop: loop.line)
     monkeypatch.setattr("cairn.storage.ledger.SYNC_SPACING_S", 0.0)
     monkeypatch.setattr(ledger_links, "AVOID_S", -1.0)
     monkeypatch.setattr(ledger_links, "QUIET_S", float("inf"))
@@ -390,6 +454,7 @@ def replay_worker(epoch, nodes, script, clock, inputs):
                 worker.wire.answer(*given)
             loop.settle()
             # Not while a ledger owes an answer, or retries would pile up without end.
-            if given is None or all(call.to == LOG for call, _ in worker.wire.pending):
+            calls = [call for call, _ in worker.wire.pending if call.name != EXCHANGED]
+            if given is None or all(call.to == LOG for call in calls):
                 loop.retry()
         return worker.state(given for given in inputs if given), None

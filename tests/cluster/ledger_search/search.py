@@ -24,6 +24,7 @@ from cairn.runtime.errors import Unavailable
 from cairn.storage.log import Change, Span
 from cairn.storage.vault.placement import spares
 from tests.cluster.ledger_search.actors import (
+    EXCHANGED,
     LOG,
     PARENTS,
     SHARD,
@@ -45,7 +46,9 @@ class Scenario:
     nodes: int
     scripts: tuple[str, ...]
     """Each owner's actions in order: `review` its ledgers, `write`, `trim`, or see a `copy`.
-    In a handover, it may `prepare` by copying its records to the log, and `leave` its ledgers."""
+    In a handover, it may `prepare` by copying its records to the log, and `leave` its ledgers.
+    A `tick` is a write through the exchange, of which `silence` gives up waiting to hear. A `drain`
+    is a review that replaces the ledger of node b."""
     failures: int = 0
     """Calls that get no answer."""
     restarts: int = 0
@@ -193,12 +196,15 @@ class Search:
             busy = set()
             for call in state.pending:
                 # A connection keeps its order. Calls to the log may overtake each other.
-                if call.to in busy:
+                if call.name == EXCHANGED:
+                    self.seen.add(EXCHANGED)
+                elif call.to in busy:
                     continue
-                busy |= {call.to} - {LOG}
+                else:
+                    busy |= {call.to} - {LOG}
                 after, reply = self._deliver(world, call)
                 yield (who, call, reply), self._tell(after, who, (call, reply))
-                if world.failures:
+                if world.failures and call.name != EXCHANGED:
                     late = world.late | {call} if call.name != "read" else world.late
                     after = world._replace(failures=world.failures - 1, late=late)
                     yield (who, call, "fails"), self._tell(after, who, (call, None))

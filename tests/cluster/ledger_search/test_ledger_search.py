@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from cairn.cluster import directory
-from cairn.cluster.commit import ensembles, ledger_links, ledger_writer
+from cairn.cluster.commit import ensembles, ledger_links, ledger_writer, round_sender
 from cairn.move import state
 from cairn.storage import ledger
 from cairn.storage.ledger import Ledger
@@ -83,6 +83,30 @@ SCENARIOS = {
     "five nodes and a spare that takes a member's place": (
         Scenario(5, ("review write review",), failures=1, restarts=1),
         {"1 acknowledged", "ensemble 1.1"},
+    ),
+    "exchanged rounds overlap beside a takeover": (
+        Scenario(3, ("review tick tick", "")),
+        {"2 acknowledged", "exchanged"},
+    ),
+    "an exchanged round meets a takeover and an old disk": (
+        Scenario(3, ("review tick", ""), restarts=1),
+        {"1 acknowledged", "exchanged"},
+    ),
+    "calls follow an exchanged round during a takeover": (
+        Scenario(3, ("review tick silence", "")),
+        {"1 acknowledged", "exchanged"},
+    ),
+    "a member is replaced, and another has missed an exchanged round": (
+        Scenario(3, ("review tick write drain",)),
+        {"2 acknowledged", "exchanged", "ensemble 1.1"},
+    ),
+    "gaps are filled beside a restart and a silent ledger": (
+        Scenario(3, ("review tick drain",), restarts=1, failures=1),
+        {"1 acknowledged", "exchanged", "ensemble 1.1"},
+    ),
+    "five nodes, and a spare joins after an exchanged round": (
+        Scenario(5, ("review tick drain",)),
+        {"1 acknowledged", "exchanged", "ensemble 1.1"},
     ),
 }
 
@@ -175,6 +199,34 @@ def records_in_flight_count_as_copied(monkeypatch):
     monkeypatch.setattr(ledger_writer, "copy_to_log", copy)
 
 
+def an_old_member_is_taken_to_have_every_round(monkeypatch):
+    monkeypatch.setattr(Ledger, "held_through", lambda *_: 99)
+
+
+def a_gap_is_overlooked(monkeypatch):
+    def newest(self, shard, epoch, after):
+        return max(self.files.written(shard, epoch), default=after)
+
+    monkeypatch.setattr(Ledger, "held_through", newest)
+
+
+def the_exchange_counts_one_too_few(monkeypatch):
+    send = round_sender.RoundSender.send
+
+    def hasty(self, crew, *rest):
+        send(self, ledger_links.Crew(crew.links, crew.needed - 1), *rest)
+
+    monkeypatch.setattr(round_sender.RoundSender, "send", hasty)
+
+
+def the_exchange_keeps_quiet_about_fences(monkeypatch):
+    hear = round_sender.RoundSender._on_landed
+    monkeypatch.setattr(
+        round_sender.RoundSender, "_on_landed", lambda self, *rest: hear(self, 0, 0, rest[2][:8])
+    )
+
+
+MISSED = "a member is replaced, and another has missed an exchanged round"
 LOST, STUCK = "can be lost", "cannot open"
 
 
@@ -192,6 +244,10 @@ LOST, STUCK = "can be lost", "cannot open"
         (a_deposed_owner_may_enrol, "the next owner writes too", LOST),
         (a_prepared_owner_leaves_without_its_last_records, "a handover with a late call", LOST),
         (records_in_flight_count_as_copied, "a takeover during a handover", LOST),
+        (an_old_member_is_taken_to_have_every_round, MISSED, LOST),
+        (a_gap_is_overlooked, MISSED, LOST),
+        (the_exchange_counts_one_too_few, MISSED, LOST),
+        (the_exchange_keeps_quiet_about_fences, "exchanged rounds overlap beside a takeover", LOST),
     ],
 )
 def test_a_planted_fault_is_found(plant, name, complaint, monkeypatch):
