@@ -9,6 +9,7 @@ from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import Home
 from cairn.cluster.directory import MAX_SHARDS
 from cairn.net.rpc.connection import pack
+from cairn.node.directories import NodeDirectory
 from cairn.node.exchange_joining import join_exchange
 from cairn.runtime.errors import Unavailable
 from cairn.runtime.retrying import persist
@@ -24,7 +25,8 @@ class Writer:
     """This process as one more worker of a node, with a shard of its own."""
 
     def __init__(self, access, node, monkeypatch):
-        join_exchange(access.charter, node, access.ledger_of(access.charter.roster.find(node)), 8)
+        self._run = NodeDirectory(access.home, node).run
+        join_exchange(access.charter, node, self._run.socket_path("ledger"), 8)
         self.level, self.landed, self._calls = round_sender.FROM_LEVEL, [], 0
         self._sender = round_sender.RoundSender(lambda: self.level)
         self._addresses, self._recruiter = access.ledgers(), Recruiter(node, access.dialer)
