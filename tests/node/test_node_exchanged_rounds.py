@@ -65,8 +65,8 @@ async def test_exchanged_rounds_obey_fences_and_outlive_every_ledger_and_owner(
     server = start_cairn(nodes=3, settings=TICKING)
     notes, access = await Notes(server).register(), Access(Home(server.data))
     nodes, ledgers = server.nodes(), Ledgers(access.dialer, access.supervisor_of)
-    boots = [await boot_after(access, node) for node in nodes]
     writer = Writer(access, nodes[0].name, monkeypatch)
+    boots = [await boot_after(access, node) for node in nodes]
 
     async def fence_all():
         return [await persist(ledgers_fence(node), 0.1, 60) for node in nodes]
