@@ -125,7 +125,7 @@ class LedgerFiles:
         return entries
 
     def written(self, shard: int, epoch: int) -> set[int]:
-        """The records' numbers. Earlier files are left out: what they show may never have synced."""
+        """The records' numbers, in its own files: what earlier ones show may never have synced."""
         with self._lock:
             own = [
                 file.live.get(shard, ()) for file in self._files if file.number >= self._first_own

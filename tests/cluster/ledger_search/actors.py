@@ -226,9 +226,9 @@ class Line:
         self._wire, self._counter = wire, Intake(0)
 
     def send(self, kind, node, number, body):
-        for _, node, _, slot, copy in self._counter.step(kind, node, 0, number, body):
-            reply = self._wire.ask(chr(node), EXCHANGED, copy)
-            reply.add_done_callback(partial(self._count, node, slot))
+        for _, target, _, slot, copy in self._counter.step(kind, node, 0, number, body):
+            reply = self._wire.ask(chr(target), EXCHANGED, copy)
+            reply.add_done_callback(partial(self._count, target, slot))
 
     def flush(self):
         pass
