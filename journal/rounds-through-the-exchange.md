@@ -22,6 +22,19 @@ and each ledger makes one synced write for a cycle, about 0.2 ms. That is under 
 
 There 1% of the rounds went by calls. In a real worker it is one in sixteen. The first step by itself was not meant to save CPU, and was not timed.
 
+The whole server then ran `everyday` at 3,000/s on a 32-core machine: twelve nodes with one shard worker and two fronts each, `--scale 0.05`, a tick of 8 ms, no compaction and stages of 15 s.
+Both builds had the exchange and the first step. They took turns, every answer was right, and the limits held. A star marks a run in which the host took the cores away for 20 s or more in all.
+
+| | By calls | Sent once |
+|---|---|---|
+| All cores | 15.5\*, 14.2, 15.6\* | 12.3, 13.1\*, 12.0 |
+| Ledgers and exchanges | 2.97, 3.00, 3.17 | 1.40, 1.53, 1.36 |
+| Shard workers | 4.56, 4.07, 4.50 | 3.76, 4.08, 3.68 |
+| Reply p50, ms | 66, 61, 68 | 55, 60, 51 |
+| Reply p99, ms | 232, 223, 237 | 190, 242, 160 |
+
+Like for like, that is about two cores.
+
 ## Designs that lost
 
 **A ledger wholly in C.** The plan had the files, the index and the sync thread there too. But what costs is the work for each *round*. Writing a file happens once in a cycle, and releasing once a second,
