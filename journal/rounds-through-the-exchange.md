@@ -61,3 +61,6 @@ Sending every ledger all of a shard's records again would cost most at a failove
 - The [exhaustive search](../tests/cluster/ledger_search/) runs the real C, with copies that arrive in any order or never. It has six such scenarios, and must find four planted faults.
 - The deterministic simulation loses, repeats and delays the messages, beside its crashes, partitions and old disks.
 - Three fuzzers and a model of the intake run in CI, also under the address and undefined-behaviour sanitizers.
+- The promise checker ran five ticking nodes. It passed with `kill-all`, `roll-back`, `pause-holders` and `processes`. With `power-all`, `full-disks` and `power-minority` it ran twice.
+  The first run shared its four cores with other clusters, and had a p99 of 29 s before its first fault. It lost nothing, but broke `answers` with an outage of 62.7 s, against a limit of 62.
+  The second, with our other tests stopped, passed with outages of 22 to 25 s.
