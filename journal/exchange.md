@@ -55,3 +55,11 @@ So it halves the packets, clients' and etcd's included, and saves 6 to 15% of th
 - **OpenSSL's functions are declared by hand.** Its headers are often missing, and fetching them needs Debian. Python's `ssl` on the exchange's thread would need the interpreter's lock for every packet.
 - **Python dials and accepts.** The prototype looked up names on the ticking thread, and checked certificates only when dialling.
 - **Frames within a node stay direct.** They cost no packet.
+
+## Faults
+
+With ticks forced on, the promise checker passed on five nodes with kills, pauses, partitions, slow and cut links, power cuts, and nodes added, erased and removed. It passed a move between two clusters of three.
+A cluster of the real 0.7.0 was upgraded, taken back and upgraded again while its newer nodes ticked.
+
+One run did not pass. Two clusters of five shared four saturated cores for a move. The copy took 245 s, the old cluster took 72 s to heal against a limit of 60, and the run was ended before its audit.
+It was not repeated without the exchange, so the shortage of CPU is only the likely cause.
