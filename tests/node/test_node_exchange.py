@@ -1,6 +1,5 @@
 """Real nodes whose exchanges are made to tick."""
 
-
 import psutil
 
 from cairn.backup.waiting import is_heard
