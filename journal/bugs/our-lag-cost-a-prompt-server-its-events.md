@@ -39,5 +39,18 @@ The names are stored from level 8, so that a failover opens no window. 0.7.0 ski
 **Costs.** A slow server that answers within a second holds a full log for about 5 s longer. One that takes no longer than we do can halve the speed of its replay, and so hold back that room's cuts while the room outruns it.
 Past three eighths of the unused shares, other rooms' history pays for that. A cut by hand can drop less than was asked for. A sender with work in hand wakes ten times a second, to measure its lateness.
 
-**Left.** A server that was really away is known to be back only when it takes a transaction, and is named once the balance has turned, up to about 7 s later. A cut that was chosen before then treats it as absent.
-For a server that is asked which events it shows, a check counts as the server's time once it has lasted 16 turns of our loop, our own pauses between questions included. The server that lost events was of that kind, and no test starves such a server's checks.
+**Servers that are asked what they show.** The server that lost events was of this kind. At first a whole check counted as its time once it had lasted 16 turns of our loop. With our question held up, a cut dropped what it was owed.
+Now each answer and each pause of an urgent check counts by itself, less our lateness. Once a question is in vain, or an event was dropped, the rest of the check is the server's.
+
+| Option | Outcome |
+|---|---|
+| Pauses are ours | Reasoned: any server could call itself Synapse and hold a room to about 100 events a second |
+| Pauses are the server's, and halve while it keeps up | Chosen. An early question that is in vain delays none of the usual ones |
+| Only single answers and pauses ever count | Built. On a busy loop a server that showed nothing was not blamed, and a test timed out |
+
+**Returns.** Time away pays off a server's earlier delays second for second, so it is protected from its first transaction. Clearing them at once would let a flapping server stay protected.
+
+**Lateness.** It was not measured between two reports, and a delivery that had to connect was allowed no more of our turns than any other. It now gets three times as many.
+
+**Left.** A server that was away is known to be back only when it takes a transaction, and is named in the next report, up to 2 s later, or more on a starved front. A cut that was chosen before then treats it as absent.
+The busier a front is, the more of a slow server's delay passes for ours. On overloaded cores one that stored after 0.9 s held up a cut for about 25 s.
