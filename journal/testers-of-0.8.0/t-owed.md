@@ -11,6 +11,7 @@ A starved front was stopped for 0.7 s at a time, with 4 ms between. The machine'
 |---|---|---|---|---|
 | Unknown software, back after 14 s, then the fronts are starved | Before | 4,662 | 2,750 | 0.3 s |
 | | Now | 4,733 | 0 | 0.3 s |
+| | Now, with every mending | 3,732 | 0 | 0.6 s |
 | | Level 7, one node of 0.7.0 | 4,619 | 0 | 0.3 s |
 | Unknown software, never away, fronts starved | Before | 1,459 | 0 | 67 s |
 | | Now | 3,092 | 0 | 18 s |
@@ -39,3 +40,4 @@ The three that the rule's author changed keep their assertions. One now waits fo
 ## A failure that was not explained
 
 `test_one_that_hides_every_answer_stores_all_of_a_backlog_that_a_cut_has_passed` failed once on overloaded cores: `cairn compact` gave an error whose text was lost after its first word, "This".
+It passed in two later runs.
