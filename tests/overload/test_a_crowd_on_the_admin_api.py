@@ -7,10 +7,12 @@ from urllib.parse import quote
 
 from cairn.api.http import ROUTES
 from cairn.node.features import load_features
+from tests.bridges.scripted import answering_bridge
 from tests.endpoints.account_cases import operator
 from tests.endpoints.world import PASSWORD
 from tests.overload.test_a_crowd_on_every_route import EACH_WAY, PADDED_BYTES
 
+BRIDGES = "/_cairn/admin/v1/bridges"
 UNKNOWN = ("job_id", "number", "address", "provider", "subject")
 """Routes that take one of these are asked about something that does not exist."""
 STATUSES = {
@@ -29,6 +31,7 @@ def body_for(path, values):
         "/compact": {"keep_newest": 5},
         "/redact": {"rooms": []},
         "_notice": {"user_id": user, "content": {"msgtype": "m.text", "body": "Hello"}},
+        "/bridges": answering_bridge(values["bridge_id"], values["bridge_id"]),
         "/register": dict.fromkeys(("nonce", "username", "password", "mac"), "false"),
         "/v2/rooms/{room_id}": {"purge": False},
         "/block": {"block": False},
@@ -49,6 +52,10 @@ async def request_to(world, boss, method, path):
     values |= dict.fromkeys(UNKNOWN, "7") | {"name": "icon.svg", "txn_id": values["n"]}
     values |= {"medium": "email", "address": "nobody@example.org"}
     values |= {"user_id": (user := await world.newcomer()).user_id, "event_id": values["last"]}
+    values["bridge_id"] = f"bridge{values['n']}"
+    if "{bridge_id}" in path:
+        registration = json.dumps(body_for(BRIDGES, values)).encode()
+        (await world.raw(boss, "POST", BRIDGES, registration)).ok()
     if "{room_id}" in path:
         values["room_id"] = await user.create_room()
     if "{media_id}" in path:
