@@ -122,6 +122,10 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [bridges](bridges.md) | A bridge's queue holds whole events, on one shard |
 | [catching-up-in-steps](catching-up-in-steps.md) | A move from Synapse catches up in short steps, and keeps scans out of its fence |
 | [twelve-machines-at-0.8.0](twelve-machines-at-0.8.0.md) | What each change to the main job gained on real machines |
+| [exchange](exchange.md) | One native thread on each node carries all frames between busy nodes |
+| [rounds-through-the-exchange](rounds-through-the-exchange.md) | A round is sent once, and native code counts the ledgers' answers |
+| [placing-by-machine](placing-by-machine.md) | Spare shard workers, placement by idle time, and what waits while all machines are full |
+| [needless-work](needless-work.md) | What cuts, unread counts and collections did in vain |
 | [deliver-first](deliver-first.md) | Events go at once, and are confirmed in bulk |
 | [passing-faults-and-final-errors](passing-faults-and-final-errors.md) | When a full inbox gives an event an error |
 | [roll-calls](roll-calls.md) | Asking a room's servers whether we have a member there |
