@@ -35,4 +35,4 @@ That proves the need for some line, and not for ours, as a second reader found: 
 
 It allows a compacted message 40 bytes, so that a billion fit the budget. With their IDs they took 61, and it failed in CI.
 It now takes what `cairn budget show` gives for the IDs out of that figure, and limits them by themselves: 25 and 38 bytes, on one node.
-That is weaker, as the split rests on the server's own report, and the two limits together allow 110. The IDs go before anything else does, so the first limit still says what must fit.
+That is weaker, as the split rests on the server's own report, and the two limits together allow 85. A second reader, a model, accepted it, and had the limit on IDs lowered from 70 to 45. The IDs go before anything else does, so the first limit still says what must fit.

@@ -19,8 +19,6 @@ from sim.servers.processes import allocated_bytes
 from sim.target import Target
 
 LIMITS = {"membership": 600, "plain": 350, "encrypted": 900, "compacted": 40}
-ID_LIMIT = 70
-"""For a compacted message's ID and sender, which take only space that nothing else needs."""
 PARTS = ("vault", "engines")
 """The log and the process logs have fixed allowances, and do not grow with history."""
 SERVERS = 50
@@ -35,9 +33,11 @@ class Size:
     events: int
     """Of each kind."""
     rooms: int
+    id_limit: int
+    """For a compacted message's ID and sender, which take only space that nothing else needs."""
 
 
-SIZES = {"small": Size(1, 8_000, 1), "full": Size(12, 200_000, 4)}
+SIZES = {"small": Size(1, 8_000, 1, 45), "full": Size(12, 200_000, 4, 70)}
 
 
 async def run(setting: Setting, size: Size) -> Outcome:
@@ -85,7 +85,7 @@ async def run(setting: Setting, size: Size) -> Outcome:
             outcome.figures["layers"] = layers = server.report("budget", "show")["layers"]
     compacted["vault"] -= (ids := layers.get("compacted IDs", 0))
     outcome.figures["bytes_per_id"] = per_id = round(ids / size.events / 2)
-    outcome.limit("bytes for each compacted ID", per_id, ID_LIMIT)
+    outcome.limit("bytes for each compacted ID", per_id, size.id_limit)
     steps = {
         "membership": (empty, members, 1),
         "plain": (members, plain, 1),
