@@ -30,7 +30,7 @@ def main(seed, *changes):
     chance.seed(int(seed))
     Connection.__hash__ = world.numbered
     ChildPool.run = lambda _, work: asyncio.to_thread(work)
-    load_report._machine_times = lambda: (0.0, 0.0)
+    load_report._machine_times, load_report.machine_idle_s = lambda: (0.0, 0.0), float
     load_report.wanted_cpu_s, load_report.cores_mark = load_report.cpu_s, int
     for mutation in changes:
         getattr(mutations, mutation)()
