@@ -44,3 +44,8 @@ A forwarded connection still crosses the first node, and ends with it. So a roll
 
 Balancing and new standbys wait, background work gets its shortest slices, and members are refused sooner. Servers are still held, as a Synapse that is refused stays away for ten minutes, and they bring most of the load.
 Unread counts are still rebuilt. Only tests with forced figures cover these rules.
+
+## The promise checker
+
+Five nodes and their load shared four cores of a crowded machine, with a kill and a drain. The first and third runs passed, with outages of 12 to 25 s. **The second failed,** with outages of 35 and 68 s.
+Its record was deleted before anyone read which promise broke, so the cause is unknown, and the third run does not clear it. The third also had others' later changes.
