@@ -58,8 +58,6 @@ from cairn.services.sync.sliding.passing import confirm_sender, dismiss_sliding,
 
 FIRST_VIEW_RETRY_S = 0.05
 DRAIN_PATIENCE_S, STOP_PATIENCE_S = 5.0, 0.5
-TICK_MS = 25
-"""The longest rest of a busy front that takes no writes. A room key's write can wait for one."""
 _NICENESS = {Role.ALL: NICENESS, Role.POLLS: POLLS_NICENESS, Role.SENDING: SENDING_NICENESS}
 
 
@@ -119,7 +117,7 @@ async def serve(assignment: Assignment) -> None:
         server.serve(
             socket.socket(fileno=descriptor), (certificate, key), settings.of(TlsSettings).group
         )
-    if tick_ms := max(settings.of(ProcessSettings).tick_ms, 0 if Role.WRITES in role else TICK_MS):
+    if tick_ms := settings.of(ProcessSettings).tick_ms:
         Ticks(tick_ms / 1000)
     announce_serving()
 
