@@ -86,6 +86,7 @@ async def test_a_session_lives_on_the_front_for_polls_whichever_port_is_asked(se
     secure = Target(server.server_name, (node["tls_poll_url"],), server.authority.certificate)
     http = secure.connect()
     assert (await http.request("GET", "/ready")).status == 200
+    assert (await http.request("GET", "/_cairn/admin/v1/metrics")).status == 401
     http.close()
     at_polls.close()
 

@@ -160,7 +160,9 @@ def listening(cairn):
             elif each.status == psutil.CONN_LISTEN:
                 ports.add(tuple(each.laddr))
     public = {cairn.port, cairn.federation_port}
-    public |= {node[key] for node in cairn.status()["nodes"] for key in ("port", "federation_port")}
+    for node in cairn.status()["nodes"]:
+        public |= {node["port"], node["federation_port"]}
+        public |= {int(node[key].rpartition(":")[2]) for key in ("poll_url", "tls_poll_url")}
     return {address for address in ports if address[1] not in public}, sockets
 
 
