@@ -4,17 +4,22 @@ import asyncio
 import json
 import math
 import random
+from contextlib import asynccontextmanager
 from types import SimpleNamespace
 from unittest.mock import MagicMock
+
+import pytest
 
 from cairn.cluster.budget.pacing import Lane
 from cairn.importing.shard.accounts import copy_deliveries
 from cairn.importing.synapse import rosters, steps
+from cairn.importing.synapse.catching_up import follow_share
 from cairn.importing.synapse.config import read_config
 from cairn.importing.synapse.copier import Copier
-from cairn.importing.synapse.database import connect_database
+from cairn.importing.synapse.database import OLD_SNAPSHOT_S, connect_database
 from cairn.importing.synapse.debts import DebtCopy
 from cairn.importing.synapse.deliveries import DeliveryCopy
+from cairn.importing.synapse.history import WINDOW_EVENTS, Share
 from cairn.importing.writer import Writer, several_at_once
 from cairn.services.accounts.to_device import delivery_name
 from tests.rigs.members import Member
@@ -154,12 +159,17 @@ async def deliveries_are_written_once(sql, copier):
     assert sorted(written) == sorted([*wanted, delivery_name("b.test:8448", "2", "@bob")])
 
 
+def writer_without_a_cluster(bytes_per_s, view):
+    charter = MagicMock(shard_count=1, **{"roster.storage.return_value": [MagicMock()]})
+    writer = Writer(MagicMock(charter=charter), bytes_per_s, 1)
+    writer.cluster = SimpleNamespace(view=view, heard_at=math.inf)
+    return writer
+
+
 async def a_stalled_step_waits_outside_its_snapshot(database, monkeypatch):
     monkeypatch.setattr("cairn.importing.synapse.database.OLD_SNAPSHOT_S", 0)
-    charter = MagicMock(shard_count=1, **{"roster.storage.return_value": [MagicMock()]})
-    writer, story = Writer(MagicMock(charter=charter), math.inf, 1), []
     view = SimpleNamespace(is_divided=True, pace=None)
-    writer.cluster = SimpleNamespace(view=view, heard_at=math.inf)
+    writer, story = writer_without_a_cluster(math.inf, view), []
 
     def may_wait():
         if not database.is_in_snapshot:  # Only now does compaction free some room.
@@ -179,6 +189,16 @@ async def a_stalled_step_waits_outside_its_snapshot(database, monkeypatch):
     assert sorted(story) == ["needs room", "on its way", "on its way"]
 
 
+async def a_reader_does_not_wait_for_one_that_has_ended(sql, copier):
+    """As when a partial join completes just then, and its room is the ended reader's."""
+    sql("CREATE TABLE cairn_move_changes AS SELECT 'events' part, '!joined' key, '1' item")
+    [(other,)] = sql("SELECT 1 - abs(mod(hashtext('!joined'), 2))")
+    steps_left = 20
+    async for _ in follow_share(steps_left * WINDOW_EVENTS, copier, Share(other, 2)):
+        assert (steps_left := steps_left - 1)
+    assert sql("SELECT key FROM cairn_move_changes") == [("!joined",)]
+
+
 async def test_later_passes_read_little_and_miss_nothing(world, monkeypatch):
     monkeypatch.setattr(rosters, "LARGE_ROOM", 0)
     synapse = await asyncio.to_thread(OldServer(world).start)
@@ -190,6 +210,9 @@ async def test_later_passes_read_little_and_miss_nothing(world, monkeypatch):
         await asyncio.to_thread(synapse.retire)
         await debts_follow_changes(Tables(synapse), Copier(config, database, None), room_ids)
         await deliveries_are_written_once(synapse.sql, Copier(config, database, None))
+        await a_reader_does_not_wait_for_one_that_has_ended(
+            synapse.sql, Copier(config, database, None)
+        )
         await a_stalled_step_waits_outside_its_snapshot(database, monkeypatch)
         monkeypatch.undo()
         groups = await steps.in_light_groups(database, [left, *room_ids])
@@ -211,5 +234,36 @@ async def test_an_old_snapshot_takes_on_no_more_work(monkeypatch):
         story[-1].append(share)
         clock.s += share * steps.STEP_S
 
-    await steps.in_steps(None, [0.6, 0.6, 3, 0.1, 0.1], Snapshot, work)
+    copier = Copier(None, None, writer_without_a_cluster(math.inf, None))
+    await steps.in_steps(copier, [0.6, 0.6, 3, 0.1, 0.1], Snapshot, work)
     assert story == [[0.6, 0.6], [3], [0.1, 0.1]]
+
+
+async def test_a_low_rate_is_kept_but_holds_no_snapshot_open(monkeypatch):
+    clock, lengths_s = SimpleNamespace(s=1.0, opened_s=math.inf), []
+    rate, budgets_rate, writes, size = 100, 10_000, 4, 20_000
+
+    async def sleep(seconds):
+        clock.s += seconds
+
+    @asynccontextmanager
+    async def snapshot():
+        clock.opened_s = clock.s
+        yield
+        lengths_s.append(clock.s - clock.opened_s)
+        clock.opened_s = math.inf
+
+    async def work(_):
+        for _ in range(writes):
+            await writer.make_room(size, Lane.WRITES)
+
+    monkeypatch.setattr(asyncio, "sleep", sleep)
+    for module in "writer", "synapse.steps":
+        monkeypatch.setattr(f"cairn.importing.{module}.monotonic_s", lambda: clock.s)
+    view = SimpleNamespace(is_divided=True, pace=dict.fromkeys(Lane, budgets_rate))
+    writer = writer_without_a_cluster(rate, view)
+    writer.may_wait = lambda: clock.s < clock.opened_s + OLD_SNAPSHOT_S
+    await steps.in_steps(Copier(None, None, writer), range(3), snapshot, work)
+    budgets_s = (writes - 1) * size / budgets_rate
+    assert lengths_s == pytest.approx([OLD_SNAPSHOT_S + budgets_s] * 3, abs=1)
+    assert clock.s == pytest.approx(3 * writes * size / rate, abs=2)

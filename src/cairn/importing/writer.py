@@ -50,7 +50,8 @@ class Writer:
         self._lane = Lane.WRITES
         self.bytes_per_s = bytes_per_s
         self.may_wait: Callable[[], bool] = lambda: True
-        self._free_at = 0.0
+        self._room_at = self._rate_at = 0.0
+        """When the budget's pace, and the operator's rate, allow what was written."""
         self._turn = asyncio.Lock()
         self._tasks = Tasks()
         seeds = [node.worker_address(0) for node in access.charter.roster.storage()]
@@ -94,9 +95,17 @@ class Writer:
     async def make_room(self, size: int, lane: Lane) -> None:
         """The governor compacts, and publishes the rate that the disks have room for."""
         async with self._turn:
-            rate = min(self.bytes_per_s, await self._open_rate(lane)) / self._writers
-            self._free_at = max(self._free_at, monotonic_s() - BURST_S) + size / rate
-            await asyncio.sleep(max(0.0, self._free_at - monotonic_s()))
+            pace, shared = await self._open_rate(lane), size * self._writers
+            earliest = monotonic_s() - BURST_S
+            self._room_at = max(self._room_at, earliest) + shared / pace
+            self._rate_at = max(self._rate_at, earliest) + shared / self.bytes_per_s
+            await asyncio.sleep(max(0.0, self._room_at - monotonic_s()))
+            await self.keep_to_rate()
+
+    async def keep_to_rate(self) -> None:
+        """A wait that the caller cannot afford now is left for its next call."""
+        while (left_s := self._rate_at - monotonic_s()) > 0 and self.may_wait():
+            await asyncio.sleep(min(left_s, POLL_INTERVAL_S))
 
     async def await_room(self) -> None:
         """For the write that was stalled."""

@@ -181,13 +181,17 @@ async def _copy_live_events(copier: Copier) -> None:
 
 async def follow_share(last: int, copier: Copier, share: Share) -> AsyncIterator[tuple[int, int]]:
     """Yields after each step the lowest position that was queued, and how many changes it took."""
-    database, taken = copier.database, 0
+    database, taken, through = copier.database, 0, 0
     query = f"SELECT item::bigint FROM {_POSITIONS} ORDER BY 1 LIMIT 1"
     while (first := await database.value(query)) is not None and first <= last:
         # Further ahead, each step would pass over all that the other readers have yet to take.
-        through = min(last, first + WINDOW_EVENTS * share.of * share.of)
+        # But it always gains a window, as `first` may be for a reader that ended before it was due.
+        span = WINDOW_EVENTS * share.of
+        through = min(last, max(first + span * share.of, through + span))
         taken += (count := await _copy_next_window(copier, through, share))
         yield first, count
+        if through == last and not count:
+            return
         if taken > CHANGES_PER_SCAN:
             await tidy_queue(database)
             taken = 0

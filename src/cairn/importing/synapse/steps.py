@@ -25,6 +25,7 @@ async def in_steps(
     """Works on each group in turn, in as many snapshots from `opening` as that takes.
 
     A long wait for room in the budget is spent outside of them, and its group is begun again.
+    An old snapshot outruns the operator's rate, which is made up for after it.
     """
     waiting = deque(groups)
     while waiting:
@@ -40,6 +41,7 @@ async def in_steps(
             if copier.database.is_in_snapshot:  # It is the caller's.
                 raise
             await copier.writer.await_room()
+        await copier.writer.keep_to_rate()
 
 
 def in_groups(subjects: list[T]) -> list[list[T]]:
