@@ -45,6 +45,11 @@ Strictly, this is not linear: the queue is vacuumed after each million rows, and
 The exception is a full budget, which can hold a write for ten minutes. In a snapshot older than 30 s that wait raises `Stalled`: the step commits the groups that are done, waits outside, and begins its group again.
 Cancelling any late step lost, as a write that it had sent could land after the retry's, and a group that is simply slow would never end. Starting the command again lost, as it repeats the whole comparison.
 
+A low `--rate` is no stall. A snapshot older than 30 s stops waiting for that rate, though never for the budget's pace, and the wait is made up between snapshots.
+
+**Readers.** None goes far ahead of the lowest queued position. But that position can turn up after the reader of its room has ended, as when a partial join completes, and the others then waited for ever.
+So each gains at least a window in every step, as the slowest does, and ends when its own share is empty. The command copies what is left.
+
 ## The forecast
 
 `check` assumed 2,500 events a second whatever the cluster. It now adds up costs: 400 µs an event in shard workers, shared among nodes except for the busiest room, or else the time of reading, if that is longer.

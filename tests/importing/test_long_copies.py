@@ -34,7 +34,13 @@ def test_a_database_of_seven_times_the_budget_never_exceeds_it(world):
     assert sum(len(room.messages) for room in rooms) * body_bytes > budget_bytes
     assert synapse.sql("SELECT pg_database_size('postgres')")[0][0] > 7 * budget_bytes
     cairn = ada.server = synapse.start().standby("--budget", budget_bytes, takes_ports=False)
-    days = cairn.json("move", "check", "--from-synapse", synapse.config_file)["days_of_history"]
+    check = "move", "check", "--from-synapse", synapse.config_file
+    days = cairn.json(*check)["days_of_history"]
+    settings = {"history.min_age": f"{all_days} days"}
+    sparing = synapse.standby("--budget", budget_bytes, settings=settings, takes_ports=False)
+    code, said = sparing.attempt(*check)
+    assert code == 1 and "cannot be compacted yet" in said
+    sparing.stop()
     sizes, is_done = [], threading.Event()
 
     def watch():

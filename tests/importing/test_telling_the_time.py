@@ -1,11 +1,13 @@
 """What the operator is told of a move's length, beforehand and on the way."""
 
+from unittest.mock import MagicMock
+
 import pytest
 from msgspec.structs import replace
 
 from cairn.importing.gauge import RATE_OVER_S, Gauge, describe_pace
 from cairn.importing.synapse.forecast import forecast
-from cairn.importing.synapse.sizes import Fit, SourceSize
+from cairn.importing.synapse.sizes import Fit, SourceSize, fit_in_budget
 
 SIZE = SourceSize(events=10**8, events_by_day=dict.fromkeys(range(100), 10**6))
 ALL_FITS = Fit(0, 0, None, 10**8)
@@ -40,3 +42,16 @@ def test_a_synapse_that_outruns_the_copy_is_foreseen():
     assert 0 < forecast(SIZE, ALL_FITS, 1, True).catching_up < 1
     assert forecast(replace(SIZE, reading_s=10**7), ALL_FITS, 1, True).catching_up is None
     assert forecast(SourceSize(), ALL_FITS, 1, True).total() == 0
+
+
+def test_the_messages_that_fit_do_not_depend_on_how_they_fall_into_days(monkeypatch):
+    monkeypatch.setattr("cairn.importing.synapse.sizes.least_log_reserve", lambda _: 0)
+    charter = MagicMock(budget_bytes=10**6, **{"roster.storage.return_value": ["node"]})
+
+    def fit(messages_by_day):
+        size = SourceSize(message_bytes=100, messages_by_day=messages_by_day)
+        return fit_in_budget(size, charter, {})
+
+    spread, at_once = fit(dict.fromkeys(range(100), 700)), fit({0: 70_000})
+    assert (spread.days, at_once.days) == (12, 0)
+    assert spread.messages == at_once.messages == 9000

@@ -195,7 +195,8 @@ async def a_reader_does_not_wait_for_one_that_has_ended(sql, copier):
     [(other,)] = sql("SELECT 1 - abs(mod(hashtext('!joined'), 2))")
     steps_left = 20
     async for _ in follow_share(steps_left * WINDOW_EVENTS, copier, Share(other, 2)):
-        assert (steps_left := steps_left - 1)
+        steps_left -= 1
+        assert steps_left
     assert sql("SELECT key FROM cairn_move_changes") == [("!joined",)]
 
 

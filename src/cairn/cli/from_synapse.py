@@ -33,7 +33,6 @@ from cairn.importing.synapse.losses import LOSS_NAMES, Loss
 from cairn.move.cutover import Refused
 from cairn.node.settings_file import load_settings
 from cairn.protocol.errors import MatrixError
-from cairn.services.budget.declaring import own_shares
 
 T = TypeVar("T")
 
@@ -64,7 +63,7 @@ def source_for(directory: Path, paths: Sequence[Path], database_url: str | None)
 
 def check(directory: Path, source: SynapseSource, as_json: bool) -> None:
     async def work(operator: ImportOperator) -> Findings:
-        return await operator.check(await _shares(operator.access))
+        return await operator.check(await _settings(operator.access))
 
     found = _operate(directory, source, work)
     if as_json:
@@ -89,7 +88,7 @@ def start(
         await _require_running(operator.access)
         with show_progress() as tell:
             tell("Checking Synapse")
-            await operator.begin(await _shares(operator.access), accepted, url)
+            await operator.begin(await _settings(operator.access), accepted, url)
             write_whole(_source_file(directory), msgspec.json.encode(source))
             await operator.copy(rate, tell)
         return await operator.status()
@@ -201,11 +200,11 @@ def _check_names(accepted: Sequence[str]) -> None:
         raise click.UsageError(f"{min(unknown)!r} is not a loss. They are {', '.join(LOSS_NAMES)}.")
 
 
-async def _shares(access: Access) -> dict[str, float]:
-    """By the settings that a node runs with, or else by the file."""
+async def _settings(access: Access) -> Settings:
+    """Those that a node runs with, or else the file's."""
     running = next(filter(None, (await ask_every_node(access, node_profile)).values()), None)
     tables = running.settings if running else load_settings(access.home.settings_file, [])
-    return own_shares(Settings(tables))
+    return Settings(tables)
 
 
 def _describe_findings(found: Findings) -> list[str]:
@@ -243,9 +242,9 @@ def _describe_kept(found: Findings) -> list[str]:
     budget = f"The budget of {format_size(found.budget_bytes)} holds"
     if (days := found.days_of_history) is None:
         return [f"{budget} all of its messages."]
+    span = f"about {days:,} days" if days > 1 else "about a day" if days else "less than a day"
     return [
-        f"{budget} about {days:,} days of messages: the newest {found.kept_messages:,} of "
-        f"{found.messages:,}.",
+        f"{budget} {span} of messages: the newest {found.kept_messages:,} of {found.messages:,}.",
         "  Older ones are compacted during the copy, and then only Synapse's database has them. "
         "Rooms' state, accounts, keys and uploads are kept.",
     ]

@@ -14,6 +14,7 @@ from msgspec import Struct
 
 from cairn.cluster.deployment.access import Access
 from cairn.cluster.deployment.home import SetupError
+from cairn.cluster.settings import Settings
 from cairn.importing.copying import copy_everything, follow_settings, note_differences
 from cairn.importing.cutover import cut_over, settle
 from cairn.importing.gauge import describe_pace
@@ -87,8 +88,8 @@ class ImportOperator:
         self._accepted: Collection[str] = ()
         """By this very command, whatever it finds."""
 
-    async def check(self, shares: dict[str, float]) -> Findings:
-        return await check_source(self._database, self._config, self.access.charter, shares)
+    async def check(self, settings: Settings) -> Findings:
+        return await check_source(self._database, self._config, self.access.charter, settings)
 
     async def status(self) -> ImportStatus:
         if (progress := await self._progress()) is None:
@@ -112,7 +113,7 @@ class ImportOperator:
         return now
 
     async def begin(
-        self, shares: dict[str, float], accepted: Collection[str], synapse_url: str | None
+        self, settings: Settings, accepted: Collection[str], synapse_url: str | None
     ) -> None:
         """Seal Synapse and bind the standby to it, unless that is done. With a URL it may run."""
         await exclude_other_commands(self._database)
@@ -122,7 +123,7 @@ class ImportOperator:
         if (progress := await self._progress()) is None:
             if await patiently(lambda: pairing.stored_terms(self.access.log)):
                 raise SetupError(f"This cluster holds another server's data. {_START_AFRESH}")
-            found = await self.check(shares)
+            found = await self.check(settings)
             if found.blockers:
                 raise SetupError("\n".join(found.blockers))
             _refuse([loss for loss in found.losses if loss.name == UNKNOWN_TABLES], accepted)

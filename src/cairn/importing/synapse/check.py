@@ -1,9 +1,10 @@
 """`cairn move check`: what would block a move, what it would lose, and what would fit."""
 
-from humanfriendly import format_size
+from humanfriendly import format_size, format_timespan
 from msgspec import Struct, field
 
 from cairn.cluster.deployment.home import Charter
+from cairn.cluster.settings import Settings
 from cairn.cluster.shard.budget_classes import UPLOADS
 from cairn.importing.synapse.config import SynapseConfig, missing_media_folder
 from cairn.importing.synapse.database import Database, server_in
@@ -28,6 +29,8 @@ from cairn.protocol.hashes import reference_bytes
 from cairn.protocol.identifiers import server_of
 from cairn.protocol.signing import signatures_by, verify_signature
 from cairn.protocol.versions import ROOM_VERSIONS
+from cairn.rooms.compaction.settings import HistorySettings
+from cairn.services.budget.declaring import own_shares
 
 _NEWEST_OWN_EVENT = f"""
 SELECT json, coalesce(room_version, '1') FROM (
@@ -61,13 +64,14 @@ class Findings(Struct):
 
 
 async def check_source(
-    database: Database, config: SynapseConfig, charter: Charter, shares: dict[str, float]
+    database: Database, config: SynapseConfig, charter: Charter, settings: Settings
 ) -> Findings:
     found = Findings(config.server_name, budget_bytes=charter.budget_bytes)
     if wrong_schema := await _wrong_schema(database):
         found.blockers.append(wrong_schema)
         return found
-    size = await measure_source(database, config)
+    shares, min_age_s = own_shares(settings), settings.of(HistorySettings).min_age
+    size = await measure_source(database, config, min_age_s)
     fit = fit_in_budget(size, charter, shares)
     found.blockers = await _blockers(database, config)
     if fit.least_budget_bytes > charter.budget_bytes:
@@ -75,6 +79,12 @@ async def check_source(
             f"The budget of {format_size(charter.budget_bytes)} is too small. Rooms' state and "
             f"accounts alone need about {format_size(fit.least_budget_bytes)}. "
             "Raise it with cairn budget set."
+        )
+    elif fit.least_with_young_bytes > charter.budget_bytes:  # The copy would wait for them to age.
+        found.blockers.append(
+            f"The {size.young_messages:,} messages of the last {format_timespan(min_age_s)} cannot "
+            f"be compacted yet, and need about {format_size(fit.least_with_young_bytes)} of "
+            "budget. Raise it with cairn budget set, or lower history.min_age."
         )
     if fit.least_uploads_share > (share := shares[UPLOADS.name]):
         found.blockers.append(

@@ -12,7 +12,7 @@ from cairn.importing.synapse.database import Database
 from cairn.importing.synapse.events import read_events
 from cairn.importing.synapse.media import UPLOADED_FILES, find_upload
 from cairn.rooms.compaction.growth import ANCHOR_BYTES, MEMBER_BYTES, packed_size
-from cairn.runtime.clock import monotonic_s
+from cairn.runtime.clock import monotonic_s, now_ms
 from cairn.services.budget.policy import ALL_FULL, ANCHOR_SHARE, OUTAGE_WRITES
 from cairn.storage.vault.placement import DISK_BLOCK_BYTES, spares
 
@@ -22,7 +22,9 @@ COUNTED_EVENTS = 2_000_000
 
 _SAMPLE = "events TABLESAMPLE SYSTEM (%(percent)s::real)"
 _DAYS = f"""SELECT coalesce(received_ts, 0) / {DAY_MS}, count(*), count(state_key),
-    count(*) FILTER (WHERE NOT outlier) FROM {_SAMPLE} GROUP BY 1"""
+    count(*) FILTER (WHERE NOT outlier),
+    count(*) FILTER (WHERE state_key IS NULL AND stream_ordering > 0 AND received_ts > %(young)s)
+FROM {_SAMPLE} GROUP BY 1"""
 _BUSIEST_ROOM = f"SELECT count(*) FROM {_SAMPLE} GROUP BY room_id ORDER BY 1 DESC LIMIT 1"
 _ABOUT = "SELECT greatest(reltuples, 0)::bigint FROM pg_class WHERE oid = to_regclass(%(table)s)"
 _ACCOUNT_BYTES = """
@@ -46,6 +48,8 @@ class SourceSize(Struct):
     message_bytes: int = 0
     """Of one."""
     messages_by_day: dict[int, int] = {}
+    young_messages: int = 0
+    """Those that are too new to be compacted."""
     events_by_day: dict[int, int] = {}
     busiest_room_events: int = 0
     rooms: int = 0
@@ -64,16 +68,18 @@ class Fit(Struct):
     """Of messages. None if all of them fit."""
     messages: int
     """Those that fit."""
+    least_with_young_bytes: int = 0
+    """Like `least_budget_bytes`, with the messages that compaction cannot drop yet."""
 
 
-async def measure_source(database: Database, config: SynapseConfig) -> SourceSize:
+async def measure_source(database: Database, config: SynapseConfig, min_age_s: float) -> SourceSize:
     size = SourceSize(accounts=await database.value("SELECT count(*) FROM users"))
     size.account_bytes = int(await database.value(_ACCOUNT_BYTES))
     size.rooms = await database.value("SELECT count(*) FROM rooms")
     size.backed_up_keys = await database.value("SELECT count(*) FROM e2e_room_keys")
     size.current_state_rows = await database.value("SELECT count(*) FROM current_state_events")
     size.state_group_rows = await database.value(_ABOUT, table="state_groups_state")
-    await _measure_events(database, config, size)
+    await _measure_events(database, config, size, now_ms() - int(1000 * min_age_s))
     query = f"SELECT media_id, media_length FROM {UPLOADED_FILES} AND media_length IS NOT NULL"
     async for rows in database.pages(query):
         lengths = await asyncio.to_thread(
@@ -85,7 +91,9 @@ async def measure_source(database: Database, config: SynapseConfig) -> SourceSiz
     return size
 
 
-async def _measure_events(database: Database, config: SynapseConfig, size: SourceSize) -> None:
+async def _measure_events(
+    database: Database, config: SynapseConfig, size: SourceSize, young_after_ms: int
+) -> None:
     """Stretches from all along the stream give the sizes of events, and the speed of reading."""
     [(first, last)] = await database.rows(
         "SELECT coalesce(min(stream_ordering), 0), coalesce(max(stream_ordering), 0) FROM events"
@@ -100,7 +108,9 @@ async def _measure_events(database: Database, config: SynapseConfig, size: Sourc
     message, state = (sum(sizes[kind]) // max(1, len(sizes[kind])) for kind in (True, False))
     # Purges leave the stream sparse, so its length is no measure of the table.
     scale = max(1, await database.value(_ABOUT, table="events") / COUNTED_EVENTS)
-    for day, events, state_events, placed in await database.rows(_DAYS, percent=100 / scale):
+    days = await database.rows(_DAYS, percent=100 / scale, young=young_after_ms)
+    for day, events, state_events, placed, young in days:
+        size.young_messages += round(young * scale)
         size.events_by_day[day] = round(placed * scale)
         size.messages_by_day[day] = round((events - state_events) * scale)
         size.state_bytes += round(state_events * scale) * state
@@ -118,11 +128,13 @@ def fit_in_budget(size: SourceSize, charter: Charter, shares: dict[str, float]) 
     lasting_share = ALL_FULL - sum(shares.values()) - (OUTAGE_WRITES if spares(nodes) else 0)
     anchors = min(ANCHOR_BYTES * size.events * parity, ANCHOR_SHARE * charter.budget_bytes)
     floor = size.state_bytes * parity + size.account_bytes * ROW_COST + anchors
-    left, days, kept = lasting_share * space - floor, None, 0
+    message_bytes = max(1, size.message_bytes) * parity
+    fitting, days, kept = max(0, int((lasting_share * space - floor) / message_bytes)), None, 0
     for day, messages in sorted(size.messages_by_day.items(), reverse=True):
-        if (left := left - messages * size.message_bytes * parity) < 0:
-            days = max(size.messages_by_day) - day
+        if (kept := kept + messages) > fitting:
+            days, kept = max(size.messages_by_day) - day, fitting
             break
-        kept += messages
     uploads = size.file_bytes * parity + size.files * (nodes + 1) * DISK_BLOCK_BYTES
-    return Fit(int(floor / lasting_share) + reserve, uploads / space, days, kept)
+    least = int(floor / lasting_share) + reserve
+    young = int(size.young_messages * message_bytes / lasting_share)
+    return Fit(least, uploads / space, days, kept, least + young)
