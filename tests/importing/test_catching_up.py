@@ -31,7 +31,7 @@ def test_catching_up_keeps_what_it_has_done_and_finds_what_commits_late(world, m
     synapse.retire()
     [slow] = GeneratedHistory(synapse, [slow_id], elsewhere).add(120, 50).rooms
     hidden = synapse.sql("DELETE FROM cairn_move_changes WHERE key = %s RETURNING *", slow_id)
-    rooms = GeneratedHistory(synapse, room_ids, elsewhere).add(1500, 50).rooms
+    rooms = GeneratedHistory(synapse, room_ids, elsewhere).add(2000, 50).rooms
     (world.root / "sitecustomize.py").write_text(SHORT_WINDOWS)
     monkeypatch.setenv("PYTHONPATH", str(world.root))
 
@@ -52,6 +52,7 @@ def test_catching_up_keeps_what_it_has_done_and_finds_what_commits_late(world, m
     command = begin_and_await_progress()
     is_valid = f"SELECT 1 FROM pg_index WHERE indexrelid = to_regclass('{INDEX}') AND indisvalid"
     assert until(lambda: synapse.sql(is_valid), 120)
+    assert until(lambda: "a second, this stage has about" in cairn.must("move", "status"), 60)
     synapse.postgres.programs.stop(stop_signal=signal.SIGQUIT)
     code, said = outcome_of(command, 120)
     assert code == 1 and "Synapse's database failed" in said and "Traceback" not in said
@@ -70,7 +71,7 @@ def test_catching_up_keeps_what_it_has_done_and_finds_what_commits_late(world, m
     assert code == 0, said
     for done, total in re.findall(r"([0-9,]+) of ([0-9,]+)", said):
         assert int(done.replace(",", "")) <= int(total.replace(",", ""))
-    assert cairn.json("move", "status")["changes"] == 0
+    assert cairn.json("move", "status")["changes"] == 0 and "Everything is copied" in said
     cairn.must("move", "cutover")
     for room in (slow, *rooms):
         assert ada.state_ids(room.id) == room.state

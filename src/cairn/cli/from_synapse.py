@@ -150,7 +150,7 @@ def report(now: ImportStatus, as_json: bool) -> None:
         f"done.{describe_pace(now.per_s, now.left_s)} "
         "If cairn move start has stopped, run it again."
     )
-    lines = [_SUMMARIES.get(now.phase, unfinished)]
+    lines = [_SUMMARIES.get(now.phase, unfinished) if now.left_s is None else unfinished]
     if now.changes is not None:
         lines.append(
             f"Synapse still serves, and this cluster forwards requests to it. {now.changes:,} "

@@ -126,6 +126,7 @@ async def copy_everything(
     begin_stage("whatever differs", await comparison.count_subjects(), lambda: comparison.compared)
     await comparison.compare_all()
     await note_differences(copier, comparison, progress)
+    begin_stage(progress.stage, 0, lambda: 0)  # Nothing is under way, so no rate is shown.
     progress.copied_events, progress.is_copied = progress.events, True
     await save()
     return comparison

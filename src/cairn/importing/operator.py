@@ -5,6 +5,7 @@ cutover   decide in Synapse's database, end the import, and give the cluster the
 abort     lift the seal, unless that was decided
 """
 
+import asyncio
 import math
 from collections.abc import AsyncIterator, Callable, Collection
 from contextlib import asynccontextmanager
@@ -77,7 +78,7 @@ class ImportStatus(Struct):
     """How long writes waited for the cutover or the rehearsal that has just run."""
     per_s: float = 0.0
     left_s: float | None = None
-    """Of the stage of an unfinished copy, when its command last said so."""
+    """Of the stage of an unfinished copy or catch-up, when its command last said so."""
 
 
 class ImportOperator:
@@ -87,6 +88,7 @@ class ImportOperator:
         self._database = database
         self._accepted: Collection[str] = ()
         """By this very command, whatever it finds."""
+        self._saving = asyncio.Lock()
 
     async def check(self, settings: Settings) -> Findings:
         return await check_source(self._database, self._config, self.access.charter, settings)
@@ -106,7 +108,7 @@ class ImportOperator:
             phase = "copied" if progress.is_copied else "copying"
         counts = progress.events, progress.copied_events
         now = ImportStatus(phase, progress.stage, *counts, progress.unaccepted())
-        if phase == "copying":
+        if phase in ("copying", "copied"):
             now.per_s, now.left_s = progress.per_s, progress.left_s
         if progress.live and phase in ("copying", "copied"):
             now.changes = await count_changes(self._database)
@@ -155,6 +157,7 @@ class ImportOperator:
             if total:
                 text = f"Copying {progress.stage}: {done:,} of {total:,}.{describe_pace(*pace)}"
                 tell(text + " Waiting for room in the budget." * copier.writer.is_waiting_for_room)
+                await asyncio.shield(self._save(progress))  # Or it could land after a later one.
 
         (tasks := Tasks()).repeat(report, TELL_INTERVAL_S)
         try:
@@ -292,7 +295,8 @@ class ImportOperator:
 
     async def _save(self, progress: ImportProgress) -> None:
         progress.accepted.update(self._accepted)
-        await patiently(lambda: save_import(self.access.log, progress))
+        async with self._saving:
+            await patiently(lambda: save_import(self.access.log, progress))
 
     async def _own_seal(self, progress: ImportProgress) -> Seal:
         if progress.public_key != self._config.key.public_key:
