@@ -83,6 +83,8 @@ SEALED_WITH_EVENTS = CHILDREN, BUNDLES, THREADS, REACTIONS, THREAD_OF, OLDER_REC
 
 on_bundle_change: Hook[Callable[[Room, str], None]] = Hook()
 """Given the ID of the event that shows the bundle."""
+on_children_change: Hook[Callable[[Room, str, Cursor | None], None]] = Hook()
+"""Given the parent's ID, and the place of its new child, or None for any other change."""
 
 _decode_child = msgspec.msgpack.Decoder(Child).decode
 _decode_bundle = msgspec.msgpack.Decoder(Bundle).decode
@@ -235,6 +237,7 @@ def add_relation(room: Room, entry: Entry) -> None:
         last_reply = bundle.last_reply
         _add(room, bundle, relation, entry)
         _store(room, relation.event_id, bundle, last_reply)
+    _tell_of_children(room, relation.event_id, entry.cursor)
 
 
 def adopt_edits(room: Room, entry: Entry) -> None:
@@ -242,6 +245,7 @@ def adopt_edits(room: Room, entry: Entry) -> None:
     if (bundle := bundle_of(room, entry.event.event_id)) is not None:
         _choose_edit(room, bundle, entry.event.event_id)
         _store(room, entry.event.event_id, bundle, bundle.last_reply)
+        _tell_of_children(room, entry.event.event_id)
 
 
 def adopt_early_edits(room: Room, entry: Entry) -> None:
@@ -257,6 +261,7 @@ def follow_move(room: Room, entry: Entry) -> None:
         return
     if (row := _take_child(room, entry, relation)) is not None:
         CHILDREN.put(room.shard, subject_key(room, relation.event_id) + cursor, row)
+        _tell_of_children(room, relation.event_id)
         if relation.rel_type == THREAD and (bundle := bundle_of(room, relation.event_id)):
             old, bundle.last_reply = bundle.last_reply, _last_reply(room, relation.event_id)
             _store(room, relation.event_id, bundle, old)
@@ -264,11 +269,13 @@ def follow_move(room: Room, entry: Entry) -> None:
 
 def remove_relation(room: Room, target: Entry, redaction: Entry) -> None:
     event = target.event
+    _tell_of_children(room, event.event_id)  # Its edits are no longer listed.
     if target.cursor is None or (relation := relation_of(event)) is None:
         return
     if _take_child(room, target, relation) is None:
         _uncount_cut_reply(room, target.number)
         return
+    _tell_of_children(room, relation.event_id)
     if relation.rel_type == THREAD:
         _take_cut_reply(room, target.number)
     if relation.rel_type == ANNOTATION:
@@ -291,8 +298,14 @@ def hide_edits(room: Room, event_id: str) -> None:
         bundle = bundle_of(room, event_id) or Bundle()
         bundle.is_redacted = True
         _store(room, event_id, bundle, bundle.last_reply)
+    _tell_of_children(room, event_id)
     if record and room.entry(record.number) is None:
         _uncount_cut_reply(room, record.number)
+
+
+def _tell_of_children(room: Room, event_id: str, added: Cursor | None = None) -> None:
+    for observer in on_children_change.observers:
+        observer(room, event_id, added)
 
 
 def _take_cut_reply(room: Room, number: int) -> str | None:

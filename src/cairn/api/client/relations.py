@@ -7,14 +7,8 @@ from cairn.api.client.history import token_param
 from cairn.api.http import Reply, Request, route
 from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import invalid_param
-from cairn.rooms.history.relations import (
-    RECURSION_DEPTH,
-    Listed,
-    LostRoot,
-    Query,
-    read_relations,
-    read_threads,
-)
+from cairn.rooms.history.descendants import RECURSION_DEPTH
+from cairn.rooms.history.relations import Listed, LostRoot, Query, read_relations, read_threads
 from cairn.rooms.model import Unknown
 from cairn.services.history import markers
 from cairn.services.history.timeline import room_token

@@ -13,6 +13,7 @@ from cairn.protocol.canonical import JsonObject
 from cairn.protocol.errors import MatrixError
 from cairn.rooms import relations as index
 from cairn.rooms.history.cursors import cursor_from, cursor_token
+from cairn.rooms.history.descendants import descendants
 from cairn.rooms.history.pages import MAX_PAGE_BYTES, Absent, find_visible
 from cairn.rooms.model import END, START, Checkpoint, Compacted, Cursor, Entry, Found, Unknown
 from cairn.rooms.pins import is_for_members
@@ -22,9 +23,6 @@ from cairn.rooms.store.record import REDACTED
 from cairn.rooms.views.gists import has_always_been_open
 from cairn.rooms.views.news import Viewer
 from cairn.rooms.views.sight import Sight, annotate, look_into
-
-RECURSION_DEPTH = 3
-MAX_DESCENDANTS = 20_000
 
 
 class Query(msgspec.Struct, array_like=True):
@@ -72,9 +70,9 @@ def read_relations(
     low = cursor_from(room, tokens[0]) if tokens[0] else START
     high = cursor_from(room, tokens[1]) if tokens[1] else END
     if query.recurse:
-        found = (c for c in _descendants(room, event_id, query.backwards) if low <= c[0] < high)
+        found = descendants(room, event_id, low, high, query.backwards, _children)
     else:
-        found = (c for c in _children(room, event_id, low, high, query.backwards))
+        found = _children(room, event_id, low, high, query.backwards)
     listed, size = Listed([], None, sight.checkpoint(cut)), 0
     for cursor, number, child in found:
         shard.pause()
@@ -258,20 +256,3 @@ def _seen_from(sight: Sight) -> Cursor:
 
 def _took_part(user_id: str, root_sender: str | None, bundle: Bundle) -> bool:
     return user_id == root_sender or user_id in bundle.local_repliers
-
-
-def _descendants(
-    room: Room, event_id: str, backwards: bool
-) -> Iterator[tuple[Cursor, int, index.Child]]:
-    found: list[tuple[Cursor, int, index.Child]] = []
-    level = [event_id]
-    for _ in range(RECURSION_DEPTH):
-        parents, level = level, []
-        for row in (row for parent in parents for row in _children(room, parent, START, END, True)):
-            if len(found) == MAX_DESCENDANTS:
-                raise MatrixError(400, "M_TOO_LARGE", "Too many relations to list recursively")
-            found.append(row)
-            if entry := room.entry(row[1]):
-                level.append(entry.event.event_id)
-            room.shard.pause()
-    return iter(sorted(found, key=lambda row: row[0], reverse=backwards))
