@@ -1,4 +1,4 @@
-"""The remembered list of a thread is what a fresh walk would give, and spares each page that walk."""
+"""The remembered list of a thread equals a fresh walk, and spares each page that walk."""
 
 import random
 from types import SimpleNamespace
@@ -131,6 +131,34 @@ def test_changes_during_a_walk_are_in_the_next_page_once(on_shard, step):
         listed(room, root, children=children)
         assert len(rows := listed(room, root)) == 116
         assert rows == plain_walk(room, root)
+
+    on_shard(check)
+
+
+def test_a_reply_that_moves_is_listed_in_its_new_place(on_shard):
+    def check(shard):
+        room, root, _ = thread(shard, 110)
+        branch = Branch(room)
+        moved = branch.event(ADA, "m.room.message", content(room, root, THREAD))
+        link = branch.say()
+        last = branch.event(ADA, "m.room.message", content(room, root, THREAD))
+        with room.writing():
+            room.receive(last, {link.event_id: room.current})
+        receive(room, moved)
+        before = listed(room, root)
+        receive(room, link)
+        assert listed(room, root) == plain_walk(room, root) != before
+
+    on_shard(check)
+
+
+def test_the_edits_of_a_redacted_root_leave_the_list(on_shard):
+    def check(shard):
+        room, root, _ = thread(shard, 110)
+        relate(room, root, REPLACE)
+        assert len(listed(room, root)) == 111
+        send(room, "m.room.redaction", {"redacts": root})
+        assert [child.rel_type for _, _, child in listed(room, root)] == [THREAD] * 110
 
     on_shard(check)
 

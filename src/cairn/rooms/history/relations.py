@@ -201,8 +201,11 @@ def _children(
 
     A redacted event has no edits, as they would give its text.
     """
+    bundle = index.bundle_of(room, event_id)
+    if bundle is None and not any(children_of(room, event_id, low, high)):
+        return iter(())  # As for most replies, whose anchors are spread over the whole shard.
     listed = children_of(room, event_id, max(low, room.cut), high, backwards)
-    bundle, record = index.bundle_of(room, event_id), room.events.find(event_id)
+    record = room.events.find(event_id)
     is_spared = record and record.number <= room.head.cut and is_for_members(room, record.number)
     responses = index.responses_to(room, event_id, room.head.cut, low, high, backwards)
     edits = []
