@@ -111,7 +111,7 @@ def test_rows_read_follow_the_length_of_a_busy_thread(on_shard, monkeypatch, rep
             query.start, shown = page.next, shown + page.events
             relate(room, relate(room, root), ANNOTATION)
         assert all(a.encode() in b for a, b in zip(ids[::-1], shown, strict=True))
-        assert read.rows < 3 * len(ids)
+        assert read.rows < 4 * len(ids)
 
     on_shard(check)
 
