@@ -15,6 +15,7 @@ class HistoryBegins(Exception):
 async def test_history_waits_until_every_shard_has_the_erasures(monkeypatch, live):
     """The accounts are copied already, as when a command resumes, but their posts may be queued."""
     monkeypatch.setattr(copying, "ACCOUNT_PARTS", ())
+    monkeypatch.setattr(copying, "copy_registrations", AsyncMock())
     monkeypatch.setattr(copying, "plan_history", AsyncMock(side_effect=HistoryBegins))
     copier = AsyncMock()
     with pytest.raises(HistoryBegins):

@@ -24,7 +24,7 @@ def test_a_checkout_that_needs_a_build_says_so(tmp_path, change):
     assert done.returncode == ("Run scripts/install" in done.stderr) == (change != "none")
 
 
-@pytest.mark.parametrize("name", sorted(source.stem for source in SOURCES.glob("*.c")))
+@pytest.mark.parametrize("name", sorted({each.stem.split("_")[0] for each in SOURCES.glob("*.c")}))
 def test_no_module_counts_references_by_itself(name):
     """One built with Python 3.11 would, in the end, free an immortal object of Python 3.13."""
     with open(importlib.import_module(f"cairn.native.{name}").__file__, "rb") as module:
