@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import socket
 
 import psutil
 import pytest
@@ -16,6 +17,7 @@ from tests.client.test_roaming_syncs import issuer
 from tests.client.test_sliding_sync import Connection, window
 from tests.client.test_sync_on_a_cluster import through
 from tests.rigs.cairn import running_cairn
+from tests.rigs.machines import Machines, Visitor
 
 WRITER, POLLER = "node1/front0", "node1/front1"
 
@@ -130,3 +132,12 @@ async def test_a_sliding_sync_waits_at_the_front_for_polls_and_ends_with_its_ses
     await asyncio.wait([poll], timeout=0.5)
     await eve.call("POST", "logout", body={})
     assert (await asyncio.wait_for(poll, 50)).status == 401
+
+
+def test_a_node_runs_though_another_program_has_a_port_for_polls(world):
+    cluster = Machines(world, "a", settings={"processes.fronts": "3"})
+    with socket.create_server((cluster.host("a"), cluster.port + 76)):
+        ada = Visitor(cluster.up())
+        room = ada.room()
+        assert room in ada.ok("GET", "/sync")["rooms"]["join"]
+    assert "has no ports for long-polls" in cluster.log("a")

@@ -77,6 +77,7 @@ COMING_BACK_S = 10.0
 LOCAL_CONNECT_TIMEOUT_S = 20.0
 """Nodes on one machine lose no packets, but all shake hands at once on the same cores. If they gave
 up as soon as usual, each round of handshakes could be too late, for ever."""
+_NO_POLL_PORTS = "This node has no ports for long-polls, so a proxy must use the usual ones."
 _SHUT_OUT = (
     "This machine's secrets/ are from before a node was removed or replaced. Unless it "
     "was this one, copy secrets/ and cluster.json from another node, and start again."
@@ -252,11 +253,16 @@ class Supervisor:
         if is_loopback(node.host):
             plain_host = tls_host = node.host
         take = open_lanes if len(self._access.charter.roster.nodes) == 1 else reserve_lanes
-        ports = {Role.WRITES: (node.port, node.federation_port), Role.POLLS: node.poll_ports}
-        return [
-            (role, take((plain_host, plain), (tls_host, tls), len(numbers_with(role, fronts))))
-            for role, (plain, tls) in ports.items()
-        ]
+
+        def lanes_for(role: Role, plain: int, tls: int) -> tuple[Role, list[Lane]]:
+            return role, take((plain_host, plain), (tls_host, tls), len(numbers_with(role, fronts)))
+
+        ports = [lanes_for(Role.WRITES, node.port, node.federation_port)]
+        try:
+            ports.append(lanes_for(Role.POLLS, *node.poll_ports))
+        except SetupError as error:  # They only save work, and 0.7.0 ran without them.
+            logger.warning("%s %s", error, _NO_POLL_PORTS)
+        return ports
 
     async def _open_ports(self) -> None:
         access = self._access
