@@ -157,7 +157,7 @@ class Sleeper(Watcher):
         if room_id not in self._passed or (tail := self.reader.tails.get(room_id)) is None:
             return 0
         era, position = self._passed[room_id]
-        return position if era == tail.lineage.current or tail.lineage.has(era, position) else 0
+        return position if tail.lineage.has(era, position) else 0
 
     def wake(self, has_events: bool = True) -> None:
         """At once, as the rules may have changed, and the next chunk must meet the new ones."""
