@@ -115,7 +115,8 @@ class Crowd:
         def is_idle(sender):
             watcher = sender._watcher
             is_waiting = watcher._waiter and not watcher._waiter.done() and not watcher._news
-            return is_waiting and sender._rooms.is_settled() and len(watcher.reader.tails) == 2
+            has_rooms = len(watcher.reader.tails) == len(ROOMS)
+            return is_waiting and has_rooms and sender._rooms.is_settled()
 
         async with asyncio.timeout(60):
             while True:
@@ -134,11 +135,11 @@ def crowd_of(tmp_path, monkeypatch):
         async with LocalCluster(tmp_path, shards=1) as local:
             front = Front("f", local.server_name, tmp_path, local.settings, local.add_front()[0])
             front._services[Site] = SimpleNamespace(is_stopping=asyncio.Event())
-            crowd = Crowd(local, front)
+            crowd, names = Crowd(local, front), list(map(name_of, ROOMS))
             crowd.hub.pacer.hold_s = lambda _: 0
             monkeypatch.setattr(notifier.gateway, "deliver", crowd.deliver)
             try:
-                await local.on_shard(0, lambda shard: [new_room(shard, "11", n) for n in "ab"])
+                await local.on_shard(0, lambda shard: [new_room(shard, "11", n) for n in names])
                 for user_id, taste in tastes.items():
                     await crowd.join(user_id, taste)
                 for user_id in tastes:
