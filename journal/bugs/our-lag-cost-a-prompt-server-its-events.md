@@ -54,3 +54,16 @@ Now each answer and each pause of an urgent check counts by itself, less our lat
 
 **Left.** A server that was away is known to be back only when it takes a transaction, and is named in the next report, up to 2 s later, or more on a starved front. A cut that was chosen before then treats it as absent.
 The busier a front is, the more of a slow server's delay passes for ours. On overloaded cores one that stored after 0.9 s held up a cut for about 25 s.
+
+## Still open
+
+`lagging-server-misses-cut-events`. Two later runs on starved cores, with repeated failovers, never sent 481 and 29 events to the same kind of server. In both, the loss came in three steps.
+
+1. The server fell behind, by up to 270 s in the first run. A cut passed its events, since only a debt holds one back. The outbound log kept their bodies, and their copies found no space.
+2. It went on being sent from the log, until it was written off for a full log: at 473 s in the first run, and 309 s in the second. The records do not say whose delay that was.
+3. The write-off let the log drop the only bodies. In each room the replay then skipped to the oldest copy or uncut event.
+
+So one verdict on a server, right or wrong, loses what piled up through our own outages. Reading found a second path: no debt holds a cut back until a sender has named its server.
+`tests/known_bugs/limits/test_lagging_server_misses_cut_events.py` shows both, with 44 and 3 of 120 events sent.
+
+No small fix is safe. If cuts stopped short of the log, the next one would pass the debt of a server that was judged slower. Never writing off such a server would let it hold up our members.
