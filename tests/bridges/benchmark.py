@@ -29,8 +29,9 @@ TARGET_MS, ROOMS, WARM_UP_S = 250, 50, 3
 
 
 async def measure(server, port, speakers, rate, seconds):
-    """Gives the delays in milliseconds, and each room's events as the bridge got them."""
-    delays, heard, seen = {}, defaultdict(list), set()
+    """Gives the milliseconds until the bridge had each event and until its send was answered, and
+    each room's events as the bridge got them."""
+    delays, replies, heard, seen = {}, {}, defaultdict(list), set()
     total = rate * (WARM_UP_S + seconds)
 
     async def take(request):
@@ -47,6 +48,7 @@ async def measure(server, port, speakers, rate, seconds):
         content = text(str(number)) | {"due": int(due * 1e6)}
         async with session.put(url, json=content, headers=member.headers) as reply:
             reply.raise_for_status()
+        replies[number] = (time.monotonic() - due) * 1000
 
     app = web.Application()
     app.router.add_put("/_matrix/app/v1/transactions/{id}", take)
@@ -64,7 +66,8 @@ async def measure(server, port, speakers, rate, seconds):
             sends.create_task(send(number, due, *speaker))
     await eventually(lambda: len(delays) == total, 120)
     await runner.cleanup()
-    return sorted(delay for number, delay in delays.items() if number >= rate * WARM_UP_S), heard
+    timed = range(rate * WARM_UP_S, total)
+    return sorted(map(delays.get, timed)), sorted(map(replies.get, timed)), heard
 
 
 def in_order(member, room):
@@ -94,12 +97,14 @@ def main(nodes, rate, seconds):
             return member, room
 
         speakers = parallel(speaker, range(ROOMS))
-        delays, heard = uvloop.run(measure(server, port, speakers, rate, seconds))
+        delays, replies, heard = uvloop.run(measure(server, port, speakers, rate, seconds))
         wrong = sum(heard[room] != in_order(member, room) for member, room in speakers)
     p50, p99 = (delays[int(share * len(delays))] for share in (0.5, 0.99))
+    sends_p99 = replies[int(0.99 * len(replies))]
     click.echo(
         f"{len(delays):,} events at {rate:,} a second: p50 {p50:.0f} ms, p99 {p99:.0f} ms, "
-        f"longest {delays[-1]:.0f} ms. {wrong} rooms differ from what the bridge got."
+        f"longest {delays[-1]:.0f} ms. The sends alone: p99 {sends_p99:.0f} ms. "
+        f"{wrong} rooms differ from what the bridge got."
     )
     raise SystemExit(1 if wrong or p99 > TARGET_MS else 0)
 
