@@ -51,6 +51,18 @@ async def test_puppets_weigh_as_one_member_even_once_their_bridge_is_removed(tmp
         assert await weights() == {"!crowd": 0.5, "!both": 1.5, "!own": 1}
 
 
+async def test_a_full_queue_is_logged_once(tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr(queue, "SHARE", 0)
+    async with LocalCluster(tmp_path) as local:
+        await local.call(add_bridge, HOME, IRC)
+        for number in range(4):
+            await local.call(
+                queue.enqueue, "irc", queue.Item(queue.Kind.EVENT, b"{}", f"${number}")
+            )
+        assert (await local.call(queue.backlog_of, "irc")).dropped == 3
+    assert caplog.text.count("The queue of the bridge irc is full") == 1
+
+
 async def test_no_bridge_is_added_before_the_upgrade_is_finalized(tmp_path):
     async with LocalCluster(tmp_path, level=7) as local:
         with pytest.raises(MatrixError, match="cairn upgrade finalize"):

@@ -5,6 +5,7 @@ is committed with its ID before a front gets it. So every repeat has the same ID
 """
 
 import enum
+import logging
 from itertools import islice
 
 from msgspec import Struct
@@ -14,7 +15,7 @@ from cairn.cluster.budget.agreed import cluster_of
 from cairn.cluster.budget.lending import UNLIMITED
 from cairn.cluster.restores import unused_from
 from cairn.cluster.shard.ages import stamp_ms
-from cairn.cluster.shard.budget_classes import BRIDGES, ROW_COST
+from cairn.cluster.shard.budget_classes import BRIDGES, DAY_MS, ROW_COST
 from cairn.cluster.shard.import_phase import is_importing
 from cairn.cluster.shard.operations import job, operation
 from cairn.cluster.shard.shard import Shard
@@ -22,6 +23,8 @@ from cairn.cluster.shard.tables import Keep, Records, Retention, key_of, parts_o
 from cairn.cluster.subscriptions.hints import Hint
 from cairn.cluster.subscriptions.topics import Topic
 from cairn.runtime.clock import monotonic_s
+
+logger = logging.getLogger(__name__)
 
 SHARE = 0.02
 """Of the budget, for all queues. Each bridge may hold an equal part."""
@@ -203,6 +206,8 @@ def _drop_oldest(shard: Shard, bridge_id: str, head: Head, wanted_size: int) -> 
     while head.size > wanted_size and head.kept_from < head.next_number - 1:
         if item := ITEMS.get(shard, bridge_id, head.kept_from):
             _delete(shard, bridge_id, head, head.kept_from, item)
+            if head.dropped_ms < stamp_ms(shard) - DAY_MS:
+                logger.warning("The queue of the bridge %s is full, so its oldest go", bridge_id)
             head.dropped, head.dropped_ms = head.dropped + 1, stamp_ms(shard)
         head.kept_from += 1
 
