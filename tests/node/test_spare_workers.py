@@ -52,14 +52,14 @@ def evenly(cores):
     return lambda _: cores / SHARDS
 
 
-@pytest.mark.parametrize(("cores", "workers"), [(0, 12), (8.5, 12), (10, 14), (11.5, 16), (30, 24)])
+@pytest.mark.parametrize(("cores", "workers"), [(0, 12), (6.2, 12), (7.3, 14), (8.7, 16), (30, 24)])
 def test_the_count_follows_the_load_and_falls_again(cores, workers):
     nodes = Nodes()
     assert nodes.run(30, evenly(cores)) == nodes.run(600, evenly(cores)) == workers
     assert nodes.run(120, evenly(3)) == 12
 
 
-@pytest.mark.parametrize("cores", [6, 7, 8.5, 9, 10, 12])
+@pytest.mark.parametrize("cores", [4.5, 5, 6.2, 6.6, 7.3, 8.7])
 def test_noise_stops_no_worker_that_it_started(cores):
     nodes, chance = Nodes(), random.Random(1)
     for _ in range(100):
@@ -68,22 +68,22 @@ def test_noise_stops_no_worker_that_it_started(cores):
 
 
 def test_the_heirs_of_five_nodes_start_spares_where_cores_are_idle():
-    (nodes := Nodes()).run(60, evenly(7))
+    (nodes := Nodes()).run(60, evenly(5.1))
     nodes.rules = dict(list(nodes.rules.items())[:7])
     nodes.idle |= {"n2": 2.0, "n4": 1.9, "n6": 1.8}
-    nodes.run(10, evenly(7))
+    nodes.run(10, evenly(5.1))
     assert set(nodes.spares_join_at) == {"n2", "n4", "n6"}
 
 
 def test_none_starts_for_a_burst_or_in_place_of_starved_machines():
     nodes = Nodes()
-    assert nodes.run(15, evenly(12)) == nodes.run(10, evenly(8)) == 12
+    assert nodes.run(15, evenly(12)) == nodes.run(10, evenly(5.9)) == 12
     nodes.starved = {"n1", "n2"}
-    assert nodes.run(100, evenly(8)) == 12
+    assert nodes.run(100, evenly(5.9)) == 12
 
 
 def test_none_starts_on_full_machines_or_for_a_shard_that_cannot_be_split():
     nodes = Nodes()
-    assert nodes.run(100, lambda index: 0.1 if index else 5.0) == 12
+    assert nodes.run(100, lambda index: 0.07 if index else 5.0) == 12
     nodes.idle = dict.fromkeys(nodes.idle, 0.2)
     assert nodes.run(100, evenly(11)) == 12

@@ -12,9 +12,10 @@ from statistics import median
 
 from cairn.cluster.directory import View
 
-SHORT_CORES, AMPLE_CORES = 0.75, 0.6
+SHORT_CORES, AMPLE_CORES = 0.55, 0.45
 """Spares start while workers need more than the first on average. One stops if the rest would then
-need less than the second. A shard counts for at most the first, as it cannot be split."""
+need less than the second. A shard counts for at most the first, as it cannot be split.
+Both are well under one, since workers on slow machines carry much less than the average."""
 LEAST_IDLE_CORES = 0.7
 """On a fuller machine, another worker would only take time from the first."""
 START_AFTER_S, STOP_AFTER_S = 20.0, 30.0
