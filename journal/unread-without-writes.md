@@ -25,7 +25,7 @@ be rare. In a busy room a receipt is nearly always a few events behind. Fronts n
 A room's shard does not know who has a pusher. One front syncs on behalf of each such user, through the same tails
 as a real device, and calls the shard only when their count has risen. The sync token is the durable cursor, so
 failover and moves needed nothing new. A user with a pusher costs about as much as a device that syncs once a second.
-That has not been measured at 60,000 users. Pushers now [sleep through news that does not concern them](sleeping-pushers.md).
+That has not been measured at 60,000 users.
 
 ## Presence and device lists
 

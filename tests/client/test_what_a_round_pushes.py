@@ -16,9 +16,8 @@ from tests.rooms.room_rig import ADA, BEN, new_room, say
 
 @pytest.fixture
 def sender(monkeypatch):
-    for name in "Sleeper", "RoomReader":
+    for name in "Watcher", "RoomReader":
         monkeypatch.setattr(notifier, name, MagicMock())
-    notifier.Sleeper.return_value.passed_in.return_value = 0
     monkeypatch.setattr(notifier, "REST_S", 0)
     monkeypatch.setattr(notifier.gateway, "message_for", lambda each: each.position)
     hub = MagicMock(is_stopping=False, prepare=AsyncMock())
@@ -56,7 +55,7 @@ async def test_its_place_is_stored_when_the_rules_change(sender):
         sender._hub.is_stopping = True
 
     reader = SimpleNamespace(rules=b"muted", ignored=frozenset())
-    sender._watcher = MagicMock(reader=reader, wait=end)
+    sender._watcher = SimpleNamespace(reader=reader, wait=end)
     sender._rooms.viewer, sender._rooms.harvest = Viewer("", rules=b"unmuted"), AsyncMock()
     sender._call, sender._notify = AsyncMock(), AsyncMock(return_value=False)
     await sender.run()

@@ -77,10 +77,6 @@ def actions_for(viewer: Viewer, entry: Entry, alert: Alert) -> Actions:
 def level_in_line(viewer: Viewer, room_id: str, line: Line) -> int:
     if has_stock_rules(viewer, room_id) and viewer.user_id not in line.alert.mentions:
         return line.alert.level
-    return level_by_rules(viewer, room_id, line)
-
-
-def level_by_rules(viewer: Viewer, room_id: str, line: Line) -> int:
     event = decode_object(line.json) | {"room_id": room_id}
     if "redacted_because" in _object(event, "unsigned"):
         return SILENT

@@ -37,11 +37,11 @@ from cairn.services.push.pushers import (
     read_progress,
     save_progress,
 )
-from cairn.services.push.sleepers import Sleeper
 from cairn.services.sync.counting import count_rooms
 from cairn.services.sync.harvest import Harvest, Scope
 from cairn.services.sync.hub import Hub
 from cairn.services.sync.rooms import RoomReader
+from cairn.services.sync.watcher import Watcher
 from cairn.services.sync_tokens import Token, parse_token
 
 logger = logging.getLogger(__name__)
@@ -143,7 +143,7 @@ class _Sender:
         self._tags = hub.front.cluster.tags
         self._user_id = user_id
         self._pusher_id = pusher_id
-        self._watcher = Sleeper(hub, user_id)
+        self._watcher = Watcher(hub, user_id, "")
         self._rooms = RoomReader(self._watcher, Scope(lambda _: COUNTS_ONLY))
         self._sent: dict[str, int] = {}
         """A shard's notifications can run ahead of the token, and must not be sent again."""
@@ -171,7 +171,6 @@ class _Sender:
         memory, saved_at = self._memory, monotonic_s()
         saved_by = self._watcher.reader.rules, self._watcher.reader.ignored
         while not self._hub.is_stopping and monotonic_s() < self._retry_at:
-            self._watcher.rouse()
             await self._hub.prepare(self._watcher.reader)
             before = dict(self._rooms.token.shards)
             known = Token(self._rooms.token.memberships, behind=dict(self._rooms.token.behind))
@@ -189,8 +188,6 @@ class _Sender:
                     await self._call(save_progress, *where, memory.badge)
                     saved_at, saved_by = monotonic_s(), judged_by
                 memory.round, memory.failures = gateway.Round(), 0
-            if self._rooms.is_settled() and not (self._is_badge_due or self._is_badge_wrong()):
-                self._watcher.sleep(self._rooms.viewer, self._rooms.counts.unread)
             await asyncio.sleep(REST_S)
             if not self._is_badge_due:
                 await self._watcher.wait(min(SAVE_INTERVAL_S, self._retry_at - monotonic_s()))
@@ -238,8 +235,7 @@ class _Sender:
         return bool(due)
 
     def _is_badge_wrong(self) -> bool:
-        badge = self._memory.badge
-        return self._memory.is_badge_owed or (badge > 0 and self._unread() < badge)
+        return self._memory.is_badge_owed or self._unread() < self._memory.badge
 
     def _is_judged(self) -> bool:
         return not any(count.unjudged for count in self._counts())
@@ -298,8 +294,7 @@ class _Sender:
         shard = self._hub.front.cluster.shard_of(room_id)
         unread = self._rooms.counts.unread.get(room_id)
         since = max(before.get(shard, 0), self._sent.get(room_id, 0))
-        # What it slept through has been judged by the rules of that time.
-        since = self._unsearched.pop(room_id, max(since, self._watcher.passed_in(room_id)))
+        since = self._unsearched.pop(room_id, since)
         if unread is not None and unread.unjudged:
             self._unsearched[room_id] = since
         if unread is None or unread.latest() <= since:

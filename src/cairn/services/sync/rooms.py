@@ -142,10 +142,6 @@ class RoomReader:
         self.unsent.add(room_id)
         self._watcher.moved.add(self._watcher.hub.front.cluster.shard_of(room_id))
 
-    def is_settled(self) -> bool:
-        """Whether no shard has anything more to tell of what the token has passed."""
-        return not (self._asking or self.token.held or self.token.owed or self.token.behind)
-
     def stop(self) -> None:
         for task in self._asking.values():
             task.cancel()
@@ -268,10 +264,6 @@ class RoomReader:
         since = self.token.position_in(tail.room_id, tail.shard)
         if (held := self.token.held.get(tail.room_id)) and tail.position < held[1]:
             return None  # The shard's answer came ahead of its push.
-        if passed := self._watcher.passed_in(tail.room_id):
-            since = max(since, passed)
-            if unread := self.counts.unread.get(tail.room_id):
-                unread.through = max(unread.through, passed)
         try:
             excerpt = tail.excerpt(since, view, self.viewer)
             if excerpt and is_counted and view is not QUIET:

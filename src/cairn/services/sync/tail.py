@@ -1,7 +1,7 @@
 """A room's last chunks on a front, from which long-polls are answered with no call."""
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from itertools import chain
 from typing import Protocol
 
@@ -84,7 +84,6 @@ class Tail:
         "readers",
         "redactions",
         "room_id",
-        "screen",
         "shard",
         "waiting",
         "waiting_for_events",
@@ -121,9 +120,6 @@ class Tail:
         """Those who have read everything. Each is told once, however much then happens."""
         self.waiting_for_events: set[Watching] = set()
         """Those who have been told only of typing and the like, which can wait longer."""
-        self.screen: Callable[[Chunk | None], None] | None = None
-        """Sees each chunk first, and puts into `waiting` the sleeping pushers that it concerns.
-        With None, all of them."""
         self._cut = 0
         self._ends: list[int] = []
         self._redacted = 0
@@ -139,7 +135,6 @@ class Tail:
 
     def begin(self, start: Start) -> None:
         """Take a follower's first update."""
-        self._show_screen(None)
         self.card, self.lineage = start.card, start.lineage or self.lineage
         self.left_by_cut = None
         self.cut_at = min(self.cut_at, start.position)  # The shard may have been rolled back.
@@ -175,11 +170,9 @@ class Tail:
             self.left_by_cut = chunk.cut.left
         if chunk.movers or chunk.stale:
             self._note_marks(chunk)
-        self._show_screen(chunk)
         self.announce(has_events=bool(chunk.lines or chunk.devices or chunk.start))
 
     def restart(self, position: int) -> None:
-        self._show_screen(None)
         self.chunks, self._ends, self.archive, self.movers = [], [], Archive(), {}
         self.held_from = self.covers_from = self.position = position
         self.hole, self._redacted = None, 0
@@ -188,7 +181,6 @@ class Tail:
 
     def break_off(self) -> None:
         """The feed was lost. What is here stays true, as positions outlast an owner."""
-        self._show_screen(None)
         if self.hole is None and self.is_followed:
             self.hole = Span(self.room_id, self.lineage.current, self.position, UNKNOWN)
         elif self.hole is not None:
@@ -315,10 +307,6 @@ class Tail:
             own = excerpt_of(self.room_id, self.after(since), view, viewer)
             return None if own.needs_shard else self._if_current(own)
         return self._if_current(shared)
-
-    def _show_screen(self, chunk: Chunk | None) -> None:
-        if self.screen is not None:
-            self.screen(chunk)
 
     def _if_current(self, excerpt: Excerpt) -> Excerpt | None:
         return excerpt if self.archive.stale.isdisjoint(excerpt.past_gap) else None

@@ -10,7 +10,7 @@ _NOTHING, _EPHEMERAL, _EVENTS = range(3)
 
 
 class Watcher:
-    """Each room that it watches is in `changed`, or has this in its `waiting` or `screen`."""
+    """Each room that it watches is either in `changed`, or has this in its `waiting`."""
 
     __slots__ = (
         "_deadline",
@@ -60,10 +60,6 @@ class Watcher:
             self.notice(tail)
         else:
             tail.waiting.add(self)
-
-    def passed_in(self, room_id: str) -> int:
-        """A position up to which the room's news is known not to concern it. See `sleepers`."""
-        return 0
 
     def take_news(self) -> None:
         self._news = _NOTHING
