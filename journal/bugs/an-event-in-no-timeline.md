@@ -14,6 +14,6 @@ The seed now draws other faults, so the last run named those of the sighting: `p
 
 No event was missing from a timeline, so the first sighting stays listed.
 
-The second showed again: [our own lag cost a prompt server its events](our-lag-cost-a-prompt-server-its-events.md). That is fixed. The twelve were lost by an earlier sender, so the same cause is only likely.
+The second showed again: [our own lag cost a prompt server its events](our-lag-cost-a-prompt-server-its-events.md). That is narrowed, and still open. The twelve were lost by an earlier sender, so the same cause is only likely.
 
 **Wrong guess.** That the new sender had ended it. Lighter runs had passed, and it took starved cores and frequent cuts together.
