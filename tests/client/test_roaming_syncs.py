@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from cairn.net.rpc.peers import Dialer, Server
+from cairn.runtime.errors import Unavailable
 from cairn.services.sync import homes
 from cairn.services.sync.sessions import SyncRequest
 from cairn.services.sync_tokens import ISSUER, parse_token
@@ -73,6 +74,19 @@ async def test_a_gap_is_filled_by_the_front_that_gave_the_sync(start_cairn, enro
         front.close()
 
 
+async def test_a_drained_front_for_polls_still_answers_for_its_own_node(tmp_path):
+    services = SimpleNamespace(sync=lambda _: asyncio.sleep(0, b"{}"), is_stopping=asyncio.Event())
+    host = homes.Host(SimpleNamespace(service=lambda _: services), lambda: True, lambda: False)
+    server, dialer, address = Server(), Dialer(None), f"unix:{tmp_path}/s"
+    server.provide(host, homes.sync_here, homes.sync_for_own_node)
+    await server.listen(address, None)
+    request = SyncRequest("@a:b", "D", "s1", 30, "", "state", False, "online")
+    assert await homes.pass_on(dialer, address, request, is_own_node=True) == b"{}"
+    with pytest.raises(Unavailable, match="drained"):
+        await homes.pass_on(dialer, address, request)
+    server.close(), dialer.close()
+
+
 async def test_a_poll_that_was_passed_on_ends_when_its_client_leaves(tmp_path):
     started, ended = asyncio.Event(), asyncio.Event()
 
@@ -84,7 +98,7 @@ async def test_a_poll_that_was_passed_on_ends_when_its_client_leaves(tmp_path):
             ended.set()
 
     services = SimpleNamespace(sync=park, is_stopping=asyncio.Event())
-    host = homes.Host(SimpleNamespace(service=lambda _: services), lambda: True)
+    host = homes.Host(SimpleNamespace(service=lambda _: services), lambda: True, lambda: True)
     server, dialer, address = Server(), Dialer(None), f"unix:{tmp_path}/s"
     server.provide(host, homes.sync_here, homes.abandon)
     await server.listen(address, None)

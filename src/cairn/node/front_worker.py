@@ -52,6 +52,7 @@ from cairn.services.sync.homes import (
     dismiss_here,
     host_address,
     page_here,
+    sync_for_own_node,
     sync_here,
 )
 from cairn.services.sync.sliding.passing import confirm_sender, dismiss_sliding, slide_here
@@ -107,7 +108,7 @@ async def serve(assignment: Assignment) -> None:
     overflow = Overflow(server, digest, access.dialer, lambda: front.service(Homes).alike())
     front.service(Uplink).other_nodes = lambda: front.service(Homes).on_other_nodes()
     draining = DrainingFront(front, access, server, overflow)
-    host = Host(front, lambda: usher.stage is Stage.SERVING and draining.takes_guest())
+    host = Host(front, lambda: usher.stage is Stage.SERVING, draining.takes_guest)
     await _serve_other_fronts(host, access, assignment.index, overflow)
     if not charter.is_local:  # There all fronts share the same cores.
         cluster.on_view.append(overflow.review)
@@ -132,7 +133,7 @@ async def serve(assignment: Assignment) -> None:
 async def _serve_other_fronts(host: Host, access: Access, index: int, overflow: Overflow) -> None:
     if address := host_address(access.entry(), index):
         server = Server()
-        server.provide(host, sync_here, page_here, abandon, dismiss_here)
+        server.provide(host, sync_here, sync_for_own_node, page_here, abandon, dismiss_here)
         server.provide(host, slide_here, confirm_sender, dismiss_sliding)
         server.provide(host.front.service(Uplink), try_server)
         overflow.serve(server)

@@ -54,14 +54,20 @@ def host_address(node: NodeEntry, index: int) -> str | None:
 class Host:
     """The front that holds the session."""
 
-    def __init__(self, front: Front, is_serving: Callable[[], bool]) -> None:
+    def __init__(
+        self, front: Front, is_serving: Callable[[], bool], takes_guest: Callable[[], bool]
+    ) -> None:
         self.front = front
-        self.is_serving = is_serving
+        self.is_serving, self._takes_guest = is_serving, takes_guest
         self.polls: dict[bytes, asyncio.Task[object] | None] = {}
 
     def check_serving(self) -> None:
         if not self.is_serving() or self.front.service(Site).is_stopping.is_set():
             raise Unavailable("This front is not serving")
+
+    def check_guest(self) -> None:
+        if not self._takes_guest():
+            raise Unavailable("This node is being drained")
 
     async def answer(self, ticket: bytes, poll: Callable[[], Awaitable[bytes]]) -> bytes:
         """Until it is abandoned."""
@@ -78,11 +84,19 @@ class Host:
 @remote("sync.page_here")
 async def page_here(host: Host, request: PageRequest) -> bytes:
     host.check_serving()
+    host.check_guest()
     return await read_page(host.front, request)
 
 
 @remote("sync.sync_here")
 async def sync_here(host: Host, ticket: bytes, request: SyncRequest) -> bytes:
+    host.check_guest()
+    return await host.answer(ticket, lambda: host.front.service(Syncs).sync(request))
+
+
+@remote("sync.sync_for_own_node")
+async def sync_for_own_node(host: Host, ticket: bytes, request: SyncRequest) -> bytes:
+    """Also in a drain. The caller lets its clients go, and would else build all their sessions."""
     return await host.answer(ticket, lambda: host.front.service(Syncs).sync(request))
 
 
@@ -97,9 +111,12 @@ async def dismiss_here(host: Host, user_id: str, device_id: str) -> None:
     host.front.service(Syncs).dismiss(user_id, device_id)
 
 
-async def pass_on(dialer: Dialer, address: str, request: SyncRequest) -> bytes:
+async def pass_on(
+    dialer: Dialer, address: str, request: SyncRequest, *, is_own_node: bool = False
+) -> bytes:
+    sync = sync_for_own_node if is_own_node else sync_here
     with ticket_for(dialer, address) as ticket:
-        return await dialer.call(address, sync_here, ticket, request)
+        return await dialer.call(address, sync, ticket, request)
 
 
 @contextmanager
@@ -156,7 +173,8 @@ class Homes:
                     return reply
         if poller:
             with suppress(Unavailable):
-                return await pass_on(dialer, poller, _with_time_left(request, began))
+                rest = _with_time_left(request, began)
+                return await pass_on(dialer, poller, rest, is_own_node=True)
         return await self._syncs.sync(_with_time_left(request, began))
 
     def poller_for(self, device: tuple[str, str], issuer: str | None = None) -> str | None:
