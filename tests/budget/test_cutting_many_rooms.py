@@ -37,7 +37,7 @@ async def test_the_command_unpacks_a_block_of_many_rooms_once(tmp_path, monkeypa
         monkeypatch.setattr(BLOCKS.memory, "limit_bytes", 700_000)
         monkeypatch.setattr(tree.UNPACKER, "run", lambda work: unpacked.append(1) or run(work))
         listed = await budget.room_ids(SimpleNamespace(front=local))
-        rooms = _rooms_not_exempt(SimpleNamespace(persist=lambda *_: listed))
+        [rooms] = _rooms_not_exempt(SimpleNamespace(persist=lambda *_: listed))
         for room_id in rooms:
             assert (await local.call(compact_room, room_id)).checkpoint
     assert len(set(rooms)) == ROOMS

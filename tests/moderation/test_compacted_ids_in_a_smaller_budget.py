@@ -36,6 +36,7 @@ def test_those_that_do_not_fit_stay_behind(world, tmp_path):
         said = [member.say(room) for _ in range(count)]
         compact(old, room, 1)
     need(until(lambda: bytes_of_ids(old) > 45 * MB, 90), "sealed IDs")
+    old.must("compact", "--older-than", "1d")  # It seals the rest, and a restore drops only those.
     old.must("backup", "--to", world.backups)
 
     old.must("move", "start", "--to", new.data)
