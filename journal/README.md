@@ -126,6 +126,9 @@ A name such as `rooms/cycle_hides_timeline` is the one under which a tester repo
 | [rounds-through-the-exchange](rounds-through-the-exchange.md) | A round is sent once, and native code counts the ledgers' answers |
 | [placing-by-machine](placing-by-machine.md) | Spare shard workers, placement by idle time, and what waits while all machines are full |
 | [fronts-with-roles](fronts-with-roles.md) | Each front has one job, and polls have their own ports |
+| [reading-long-threads](reading-long-threads.md) | One remembered list for all pages of a thread |
+| [changes-up-to-0.7.0](changes-up-to-0.7.0.md) | The full notes of each release up to 0.7.0 |
+| [recovery-times](recovery-times.md) | The largest runs under faults, and each fault's time |
 | [needless-work](needless-work.md) | What cuts, unread counts and collections did in vain |
 | [deliver-first](deliver-first.md) | Events go at once, and are confirmed in bulk |
 | [passing-faults-and-final-errors](passing-faults-and-final-errors.md) | When a full inbox gives an event an error |

@@ -76,7 +76,7 @@ disk's own cache, and the clock jumps reach only Python.
 ## The long run, repeated
 
 The fixes had been tried only on one machine, so the half hour was run again at d3890f1, with the same load, budget and faults in a new order.
-A link at 1 Mbit/s and a second mute minority were added. It passed, and [Faults](../docs/developers/faults.md#runs) has the figures.
+A link at 1 Mbit/s and a second mute minority were added. It passed, and [Another entry](recovery-times.md#runs) has the figures.
 
 | | 09b1a7a | d3890f1 |
 |---|---|---|

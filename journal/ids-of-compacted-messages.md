@@ -36,3 +36,8 @@ That proves the need for some line, and not for ours, as a second reader found: 
 It allows a compacted message 40 bytes, so that a billion fit the budget. With their IDs they took 61, and it failed in CI.
 It now takes what `cairn budget show` gives for the IDs out of that figure, and limits them by themselves: 25 and 38 bytes, on one node.
 That is weaker, as the split rests on the server's own report, and the two limits together allow 85. A second reader, a model, accepted it, and had the limit on IDs lowered from 70 to 45. The IDs go before anything else does, so the first limit still says what must fit.
+
+## A test that raced
+
+`test_those_that_do_not_fit_stay_behind` passed ten times on a busy machine, and then failed five of eight on a quiet one, also at the commit that brought it. Its backup could come before the last IDs were sealed, and a restore leaves out only sealed ones.
+It now runs `cairn compact` first, which seals them, and passed ten of ten. The refusal is a [stated limit](../docs/limits.md#cairns-own-limits).

@@ -58,7 +58,7 @@ The two releases were not run on the same twelve machines, so these runs cannot 
 ![Time to the reply against offered load, and with nodes killed](latency.svg)
 
 Two more stages followed the long run of `everyday`, with the kill 5 s into each. Both were too short, and ended with a backlog, so
-their times are lower bounds. The second began with the first's backlog. [Faults](../docs/developers/faults.md#time-to-recover) times recovery at a lighter load.
+their times are lower bounds. The second began with the first's backlog. [Another entry](recovery-times.md#time-to-recover) times recovery at a lighter load.
 
 | Killed at 2,000/s | Stage | Longest reply | Unanswered 8 s after the stage | 0.2.0, in two runs | Target | Aim |
 |---|---|---|---|---|---|---|
@@ -268,7 +268,7 @@ while other work kept the same machine busy. A cluster with 100,000 devices was 
 
 ## Limits
 
-- **No run of over five minutes was free of faults.** [Faults](../docs/developers/faults.md#runs) has the longer ones.
+- **No run of over five minutes was free of faults.** [Another entry](recovery-times.md#runs) has the longer ones.
 - **If no server gives a missing parent,** nor the state at any of its descendants, those descendants wait.
 - **`cairn compact` over all rooms** gives way to live events, so in the runs on twelve machines 9,000 rooms took 36 to 111 s.
 - **Remote delivery stalled for 5 s** in two runs of early builds, which began seconds after the server started. The cause is unknown.

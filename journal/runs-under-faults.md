@@ -1,6 +1,6 @@
 # Runs of the promise checker
 
-[The manual](../docs/developers/faults.md) says what is checked and how, and has each fault's time in the latest run.
+[The manual](../docs/developers/faults.md) says what is checked and how. [Another entry](recovery-times.md) has each fault's time in the run of 0.4.0.
 
 ## The check of 0.6.0
 
