@@ -391,19 +391,28 @@ async def _find_living(
 
 
 async def _await_quorum_without(access: Access, name: str, progress: Progress) -> None:
-    """A node that has left the roster keeps its seat in the log for a moment more."""
+    """A node that has left the roster keeps its seat in the log for a moment more.
+
+    Its removal also replaces keys, during which a running node may not answer.
+    """
     from cairn.node.etcd.control import Control  # gRPC is slow to import.
 
-    while True:
+    async def find_majority() -> tuple[list[NodeEntry], list[NodeEntry]]:
         reports = await gather_reports(access)
         others = [node for node in access.charter.roster.storage() if node.name != name]
         living = [node for node in others if reports[node.name]]
         if len(living) <= len(others) // 2:
-            dead = " ".join(node.name for node in others if node not in living)
+            raise Unavailable(" ".join(node.name for node in others if node not in living))
+        return others, living
+
+    while True:
+        try:
+            others, living = await persist(find_majority, POLL_S, LOG_PATIENCE_S)
+        except Unavailable as silent:
             raise SetupError(
                 f"Without {name}, no majority of storage nodes would be running. "
-                f"Start or remove these first: {dead}"
-            )
+                f"Start or remove these first: {silent}"
+            ) from None
         control = Control(living[0].log_address, access.credentials)
         try:
             with contextlib.suppress(Unavailable):
