@@ -44,3 +44,10 @@ Before the tests, a fresh clone took 135 s to install and check. With the steps 
 ## One pair of waiting functions
 
 `basics.until` still returns a false result when its time is up. Of its 290 calls, 265 are inside `assert` or `need`. The other 25 keep the result, expect a timeout, or are followed by a check of their own, with few exceptions. The scripts that reproduce old bugs import it too, so it was left as it is.
+
+## Whole runs
+
+| Commit | Beside it | Outcome |
+|---|---|---|
+| 998e4a0f, on 28 cores | Other work, at loads of 180 to 280 | 36 minutes. Six failed: two for real, and four by races. Each was mended |
+| bed4927a, in a fresh clone, with `--record` | Little | 20 min 32 s, of which the tests took 18 min 49 s. 7,119 passed, with 15 expected failures and 3 skipped |

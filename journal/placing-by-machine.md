@@ -11,7 +11,7 @@ But the busiest was then 83% full at 3,000/s, and after five deaths only seven w
 | Keep the second worker running, with no shards | Not built. Its heartbeats, its row in every view and its memory would stay |
 | Start above 0.65 of a core for 5 s, at each machine's own pace. Stop one a minute, below 0.5 | **Lost on twelve machines.** At 2,000/s, 19 workers ran and used 7.1 cores, where the trial's 12 used about 6. Hosts stole 4.2 cores, and two machines had shed all their shards. Stolen time and their absence both counted as a shortage |
 | Start above 0.75 for 20 s, at the usual machine's pace, counting starved machines as present. Stop below 0.6 | On [twelve machines](twelve-machines-at-0.8.0.md) at 3,500/s none started, though nine workers took 0.8 of a core or more and 14 cores were idle. Slow machines carry less than the average |
-| The same, above 0.55 and below 0.45 | Kept |
+| The same, above 0.55 and below 0.45 | Kept, but not shown to help: its one run on those machines was the worst, under the worst hosts |
 
 **Costs.** A spare starts alone, so it shares no memory with the others. A sudden lasting load waits 20 s for it. The first worker's engine keeps buffers sized for sharing the node.
 

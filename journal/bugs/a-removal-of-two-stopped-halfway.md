@@ -6,4 +6,4 @@
 
 **Fix.** It asks for up to 20 s before it says so.
 
-**Test.** `test_removal_waits_for_an_answer.py`, seen to fail.
+**Test.** `test_removal_waits_for_an_answer.py`, seen to fail. The test on real servers then passed ten of ten.
